@@ -6,12 +6,13 @@ use fleetcheck_liveness::OrbitFallback;
 use fleetcheck_model::{Description, Expander};
 use serde::{Deserialize, Serialize};
 
+use super::weight::Weight;
 use crate::ViolationKind;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
     /// The orbits among the expanded states, times the space's weight divisor.
-    pub state_weight: u128,
+    pub state_weight: Weight,
     /// The most successors of one state, if entries have origins.
     pub max_successor_count: u64,
     pub statistics: Statistics,
@@ -24,7 +25,7 @@ impl Findings {
     /// Creates findings with a counter for each rule and cover.
     pub fn new(description: &Description) -> Self {
         let statistics = Statistics {
-            rule_weights: vec![0; description.rules.len()],
+            rule_weights: vec![Weight::default(); description.rules.len()],
             covers: vec![0; description.covers.len()],
             remarks: BTreeSet::new(),
         };
@@ -59,12 +60,11 @@ impl Findings {
     /// Moves the contents of `other` into `self`. The covers stay in `other` too, because a
     /// memoized evaluation hits them only once.
     pub fn drain_from(&mut self, other: &mut Self) {
-        let state_weight = std::mem::take(&mut other.state_weight);
-        self.state_weight = self.state_weight.saturating_add(state_weight);
+        self.state_weight += std::mem::take(&mut other.state_weight);
         let successor_count = std::mem::take(&mut other.max_successor_count);
         self.max_successor_count = self.max_successor_count.max(successor_count);
         self.statistics.merge(&other.statistics);
-        other.statistics.rule_weights.fill(0);
+        other.statistics.rule_weights.fill(Weight::default());
         keep_least(&mut self.violation, other.violation.take());
         self.fallback.merge(std::mem::take(&mut other.fallback));
     }
@@ -96,8 +96,8 @@ pub enum Priority {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Statistics {
-    /// The firings of each rule, times the space's weight divisor. They saturate.
-    pub rule_weights: Vec<u128>,
+    /// The firings of each rule, times the space's weight divisor.
+    pub rule_weights: Vec<Weight>,
     pub covers: Vec<u8>,
     /// See [`Expander::take_remarks`](fleetcheck_model::Expander::take_remarks).
     pub remarks: BTreeSet<String>,
@@ -106,24 +106,23 @@ pub struct Statistics {
 impl Statistics {
     pub fn merge(&mut self, other: &Self) {
         let weights = &mut self.rule_weights;
-        combine_elements(weights, &other.rule_weights, u128::saturating_add);
-        combine_elements(&mut self.covers, &other.covers, |a, b| a | b);
+        combine_elements(weights, &other.rule_weights, |a, b| *a += b);
+        combine_elements(&mut self.covers, &other.covers, |a, b| *a |= b);
         self.remarks.extend(other.remarks.iter().cloned());
     }
 
-    pub fn sum_rule_weights(&self) -> u128 {
-        let weights = self.rule_weights.iter().copied();
-        weights.fold(0, u128::saturating_add)
+    pub fn sum_rule_weights(&self) -> Weight {
+        self.rule_weights.iter().copied().sum()
     }
 }
 
 fn combine_elements<T: Copy + Default>(
     target: &mut Vec<T>,
     other: &[T],
-    combine: impl Fn(T, T) -> T,
+    combine: impl Fn(&mut T, T),
 ) {
     target.resize(target.len().max(other.len()), T::default());
     for (target, &other) in target.iter_mut().zip(other) {
-        *target = combine(*target, other);
+        combine(target, other);
     }
 }

@@ -9,6 +9,7 @@ use super::findings::{Candidate, Findings, Statistics};
 use super::levels::{Levels, PAGE_LENGTH, UNCOMPRESSED_LEVEL_COUNT};
 use super::numbering::Numbering;
 use super::report::LevelReport;
+use super::weight::Weight;
 use crate::error::ensure;
 use crate::{
     EngineError, LedgerEntry, LedgerUpdate, LevelPage, SearchOrder, Strategy, Tally,
@@ -22,7 +23,7 @@ pub struct Level {
     pub tally: Tally,
     pub entry_count: u64,
     /// The number of orbits times [`Ledger::weight_divisor`].
-    pub state_weight: u128,
+    pub state_weight: Weight,
     /// The most successors of one state, if entries have origins.
     pub max_successor_count: u64,
     /// Set when the ledger closes the level.
@@ -33,7 +34,7 @@ impl Level {
     pub fn merge(&mut self, other: Self) {
         self.tally += other.tally;
         self.entry_count += other.entry_count;
-        self.state_weight = self.state_weight.saturating_add(other.state_weight);
+        self.state_weight += other.state_weight;
         self.max_successor_count = self.max_successor_count.max(other.max_successor_count);
     }
 
@@ -51,7 +52,7 @@ pub struct Ledger {
     pub levels: Levels,
     pub total: Tally,
     pub entry_count: u64,
-    pub state_weight: u128,
+    pub state_weight: Weight,
     /// The weight of one orbit, and of one firing in it; 0 before the first level.
     pub weight_divisor: u128,
     pub statistics: Statistics,
@@ -96,8 +97,8 @@ impl Ledger {
 
     /// Converts a weight into a count. It is rounded up, since only a level of level order or a
     /// complete search holds whole orbits.
-    pub fn convert_weight(&self, weight: u128) -> u128 {
-        weight.div_ceil(self.weight_divisor.max(1))
+    pub fn convert_weight(&self, weight: Weight) -> u128 {
+        weight.divide_by(self.weight_divisor.max(1))
     }
 
     /// Converts a part of the stored states into a part of the orbits. The layered space stores
@@ -150,7 +151,7 @@ impl Ledger {
                 self.levels.push(Level { numbering, ..level });
                 self.total += inserted;
                 self.entry_count += level.entry_count;
-                self.state_weight = self.state_weight.saturating_add(level.state_weight);
+                self.state_weight += level.state_weight;
             }
         }
         if self.levels.len() > previous_count {
@@ -165,7 +166,7 @@ impl Ledger {
             self.violation = fallback.select_value(violation);
             self.elapsed_micros += report.load.max_busy_micros;
         }
-        if self.total.count.max(self.state_weight) == u128::MAX {
+        if (self.total.count).max(self.convert_weight(self.state_weight)) == u128::MAX {
             return Err(EngineError::Exhausted(
                 "the state count exceeds 2^128 - 2".into(),
             ));
@@ -190,18 +191,15 @@ impl Ledger {
             ledger.state_weight = findings.state_weight;
             ledger.statistics.merge(&findings.statistics);
         }
-        if ledger
-            .state_weight
-            .max(ledger.statistics.sum_rule_weights())
-            == u128::MAX
-        {
+        let weights = [ledger.state_weight, ledger.statistics.sum_rule_weights()];
+        if (weights.map(|weight| ledger.convert_weight(weight))).contains(&u128::MAX) {
             let message = "the count of states or transitions exceeds 2^128 - 2";
             return Err(EngineError::Exhausted(message.into()));
         }
         ensure!(
             (ledger.state_weight).is_multiple_of(ledger.weight_divisor.max(1)),
             "the states are not closed under the symmetry: their weight is {}, and an orbit's is {}",
-            ledger.state_weight,
+            ledger.state_weight.0,
             ledger.weight_divisor
         );
         Ok(ledger)

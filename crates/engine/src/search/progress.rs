@@ -39,8 +39,10 @@ fn has_counterexample(search: &Search, compiled: &CompiledProblem) -> bool {
 pub fn describe_progress(search: &Search, compiled: &CompiledProblem) -> Progress {
     let (ledger, is_safety_complete) = (&search.ledger, is_safety_complete(search));
     let audit = (search.conclusion.get_audit_findings()).filter(|_| is_safety_complete);
-    let audit_firings = audit.map_or(0, |audit| audit.statistics.sum_rule_weights());
-    let firings = (ledger.statistics.sum_rule_weights()).saturating_add(audit_firings);
+    let mut firings = ledger.statistics.sum_rule_weights();
+    if let Some(audit) = audit {
+        firings += audit.statistics.sum_rule_weights();
+    }
     let get_entry_count = |level: usize| ledger.levels.estimate_entry_count(level);
     let has_levels = ledger.strategy.order == SearchOrder::Levels;
     Progress {

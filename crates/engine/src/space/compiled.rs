@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::preparation::SetPreparation;
 use crate::search::findings::Priority;
 use crate::search::ledger::Ledger;
+use crate::search::weight::Weight;
 use crate::stop::StopSignal;
 use crate::{EngineError, Problem, Reduction, Strategy, ViolationKind};
 
@@ -243,8 +244,8 @@ impl CompiledProblem {
     pub fn convert_statistics(&self, ledger: &Ledger) -> (Vec<u128>, Vec<bool>) {
         let (description, statistics) = (self.get_description(), &ledger.statistics);
         let symmetry = self.problem.symmetry.as_ref();
-        let mut weights = vec![0; description.rules.len()];
-        for (rule, weight) in statistics.rule_weights.iter().enumerate() {
+        let mut weights = vec![Weight::default(); description.rules.len()];
+        for (rule, &weight) in statistics.rule_weights.iter().enumerate() {
             weights[symmetry.map_or(rule, |group| group.get_rule_orbit(rule))] += weight;
         }
         let rule_counts = weights.iter().map(|&weight| ledger.convert_weight(weight));

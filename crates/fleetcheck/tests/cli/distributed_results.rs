@@ -49,7 +49,7 @@ fn a_run_that_is_killed_between_checkpoints_resumes_on_fewer_workers() {
         wait_until(|| {
             let workers = cluster.get_status().live.workers.into_iter();
             let owned_count: u128 = workers.map(|worker| worker.metrics.owned_state_count).sum();
-            2 * owned_count >= saved_count.into()
+            2 * owned_count >= u128::from(saved_count)
         });
         sandbox.remove_breakpoint();
         let result = cluster.wait_for_result(run, 1);

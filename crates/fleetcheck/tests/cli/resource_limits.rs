@@ -1,4 +1,4 @@
-//! Deep searches, wide states and large frames fit their limits.
+//! Deep searches, wide states, large frames and large counts fit their limits.
 
 use crate::support::{Sandbox, assert_contains};
 
@@ -81,4 +81,26 @@ fn recursion_that_exhausts_the_stack_names_the_stack() {
     assert_eq!(sandbox.check_model("--threads 1", 0)["states"], 2);
     let output = sandbox.run_command("check model.m --threads 1 --const LENGTH=10000", 2);
     assert_contains(&output.stderr, "32 MiB of stack");
+}
+
+#[test]
+fn counts_under_symmetry_have_128_bits() {
+    let sandbox = Sandbox::new(
+        "const FLAG_COUNT: 100;
+         type Worker: scalarset(14);
+         var flags: array [1 .. FLAG_COUNT] of boolean; is_done: array [Worker] of boolean;
+         startstate clear flags; clear is_done; end;
+         ruleset i: 1 .. FLAG_COUNT do rule !flags[i] ==> flags[i] := true; end; end;
+         ruleset w: Worker do rule !is_done[w] ==> is_done[w] := true; end; end;
+         terminal true;",
+    );
+    let command = "check model.m --json --threads 1 --space sets";
+    let json = sandbox.run_command(command, 0).stdout;
+    // A mean orbit enables 50 rules on flags and 7 on workers.
+    let orbit_count: u128 = 15 << 100;
+    assert_contains(&json, &format!("\"states\":{orbit_count},"));
+    assert_contains(&json, &format!("\"transitions\":{},", 57 * orbit_count));
+    // 2^126 states have 63 transitions each.
+    let command = format!("{command} --symmetry off --const FLAG_COUNT=112");
+    assert_contains(&sandbox.run_command(&command, 3).stdout, "exceeds 2^128");
 }

@@ -1,5 +1,6 @@
 //! Firings per rule, covers and orbits of many sets at once.
 
+use ethnum::U256;
 use rustc_hash::FxHashMap;
 
 use super::Scope;
@@ -19,9 +20,9 @@ use crate::{Predicate, SetError, SetId, SetResult};
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SetStatistics {
     /// The sum of the weights.
-    pub stabilizer_sum: u128,
+    pub stabilizer_sum: U256,
     /// Per rule, the weights of the states in which it fires or is pruned.
-    pub rule_counts: Vec<u128>,
+    pub rule_counts: Vec<U256>,
     /// 1 for each cover that was hit.
     pub covers: Vec<u8>,
 }
@@ -62,7 +63,7 @@ pub fn compute_statistics(
         for (labels, set) in entries {
             let is_fixed = get_lower_term(scope, is_fixed, labels, 0);
             let fixed = apply_action(scope, is_fixed, *set, set_layer)?;
-            weighted.extend((!fixed.is_empty()).then_some((labels, fixed, class.size)));
+            weighted.extend((!fixed.is_empty()).then_some((labels, fixed, class.size.into())));
         }
     }
     let sums = sum_weights(scope, &weighted, &conditions)?;
@@ -80,7 +81,8 @@ pub fn compute_statistics(
         }
     }
     let last_rule = model.rules.len().checked_sub(1);
-    let mut rule_counts = vec![0; last_rule.map_or(0, |rule| model.get_described_rule(rule) + 1)];
+    let mut rule_counts =
+        vec![U256::ZERO; last_rule.map_or(0, |rule| model.get_described_rule(rule) + 1)];
     for (rule, &sum) in sums[1..].iter().enumerate() {
         add_product(&mut rule_counts[model.get_described_rule(rule)], sum, 1)?;
     }
@@ -130,9 +132,9 @@ fn hit_state_covers(
 /// layers, so that each condition is evaluated only from the first layer that it reads.
 fn sum_weights(
     scope: &mut Scope,
-    entries: &[(&Labels, SetId, u128)],
+    entries: &[(&Labels, SetId, U256)],
     conditions: &[TermId],
-) -> SetResult<Vec<u128>> {
+) -> SetResult<Vec<U256>> {
     let (set_layer, layer_count) = (
         scope.tables.plan.core_layer_count,
         scope.tables.layers.len(),
@@ -147,8 +149,8 @@ fn sum_weights(
         }]
         .push((index, condition));
     }
-    let mut sums = vec![0; conditions.len()];
-    let mut weights = FxHashMap::<SetId, u128>::default();
+    let mut sums = vec![U256::ZERO; conditions.len()];
+    let mut weights = FxHashMap::<SetId, U256>::default();
     for &(labels, set, weight) in entries {
         add_product(weights.entry(set).or_default(), weight, 1)?;
         for (layer, conditions) in by_layer[..set_layer].iter().enumerate() {
@@ -183,9 +185,9 @@ fn sum_weights(
     Ok(sums)
 }
 
-fn add_product(sum: &mut u128, left: u128, right: u128) -> SetResult<()> {
+fn add_product(sum: &mut U256, left: U256, right: u128) -> SetResult<()> {
     let total = left
-        .checked_mul(right)
+        .checked_mul(right.into())
         .and_then(|product| sum.checked_add(product));
     *sum = total.ok_or(SetError::CountOverflow)?;
     Ok(())

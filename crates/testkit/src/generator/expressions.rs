@@ -74,7 +74,7 @@ impl Generator {
             high: greatest,
         } = self.generate_integer(depth);
         let count = high - low + 1;
-        if least >= low.into() && greatest <= high.into() {
+        if least >= i128::from(low) && greatest <= i128::from(high) {
             text
         } else if least >= 0 {
             format!("({text} % {count} + ({low}))")
@@ -115,7 +115,7 @@ impl Generator {
     fn generate_arithmetic(&mut self, depth: u32) -> Option<Integer> {
         let (left, right) = (self.generate_integer(depth), self.generate_integer(depth));
         let result = self.combine_operands(&left, &right);
-        if result.get_magnitude() <= i64::MAX.into() {
+        if result.get_magnitude() <= i128::from(i64::MAX) {
             return Some(result);
         }
         // The operand is a variable, because an overflow in a constant expression is a static error.

@@ -167,7 +167,10 @@ impl Sets {
                 .context
                 .compute_statistics(&entries, true, true)
                 .unwrap()
-                .rule_counts,
+                .rule_counts
+                .iter()
+                .map(|count| count.as_u128())
+                .collect(),
             violations: self.list_states(violations),
             successors: self.list_states(successors),
         }

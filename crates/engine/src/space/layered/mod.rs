@@ -23,6 +23,7 @@ use super::{CompiledProblem, StateSpace, Visit};
 use crate::error::{RoundResult, ensure};
 use crate::search::findings::{Findings, Statistics};
 use crate::search::report::AuditReport;
+use crate::search::weight::Weight;
 use crate::{MemoryLease, SearchOrder, Tally};
 
 pub struct LayeredSpace {
@@ -109,9 +110,9 @@ impl LayeredSpace {
         let entries = Vec::from_iter(self.iterate_entries(entries));
         let statistics = sets.compute_statistics(&entries, is_expanded, may_violate)?;
         Ok(Findings {
-            state_weight: statistics.stabilizer_sum,
+            state_weight: Weight(statistics.stabilizer_sum),
             statistics: Statistics {
-                rule_weights: statistics.rule_counts,
+                rule_weights: statistics.rule_counts.into_iter().map(Weight).collect(),
                 covers: statistics.covers,
                 ..Statistics::default()
             },
@@ -218,7 +219,7 @@ impl StateSpace for LayeredSpace {
         let needs_orbits = self.group_order > 1 && self.order == SearchOrder::Levels;
         if self.counts_in_audit() && !needs_orbits {
             // Under symmetry this is a lower bound, until the audit.
-            findings.state_weight = findings.state_weight.saturating_add(tally.count);
+            findings.state_weight += tally.count;
         } else {
             let is_expanded = visit.is_expanded && !self.counts_in_audit();
             findings.drain_from(&mut self.compute_findings(

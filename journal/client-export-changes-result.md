@@ -6,6 +6,6 @@
   which may not fail.
 - **Fix:** Aliases evaluate the bounds of a `for` once if they have a call, and replaced bounds are not rewritten again.
 - **Not fixed:** Rumur cannot catch a failure, so a failing `terminal` stays an error there. An expression has no aliases, so
-  `forall` and `exists` still repeat their bounds.
-- **Test:** `result_details::exported_loop_*`, and `exported_terminal_*` as an expected failure.
+  a `forall` or `exists` whose bound writes a variable gets no guard. Rumur reports an error if its interval is empty.
+- **Test:** `result_details::exported_loop_*` and `exported_quantifier_*`, and `exported_terminal_*` as an expected failure.
 - **Cost:** None.

@@ -6,8 +6,6 @@
 - **Fix:** A blocked step is undecided if the named disjuncts of its action have changed and one is enabled. For a disjunct
   that moved elsewhere, or a Murphi rule that was split, a bounded search tries the rules that the schedule does not name in
   its place.
-- **Not fixed:** A schedule holds no states, so a step that moves into a rule which the schedule also names cannot be told
-  from a fix.
+- **Later:** [The search was extended](fixclient-replay-harmless-after-three-way-split.md) to all rules.
 - **Test:** `edited_models::disjunct_that_gets_a_name_is_not_harmless` and `rule_that_is_split_is_not_harmless`.
-- **Cost:** References have the optional field `nested_checksum`, which earlier versions refuse. A blocked replay runs up to
-  256 variants.
+- **Cost:** References have the optional field `nested_checksum`, which earlier versions refuse.

@@ -127,6 +127,10 @@ pub(crate) fn summarize_run(run: &Run, live: &LiveStatus) -> RunSummary {
             RunPhase::Queued if has_workers => RunPhase::Running,
             phase => phase,
         },
+        states: match run.outcome {
+            Some(_) => summary.states,
+            None => run.count_states(live.get_progress(run.id)),
+        },
         ..summary
     }
 }

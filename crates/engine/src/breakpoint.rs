@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::EngineError;
 use crate::error::describe_error;
 use crate::search::Search;
 use crate::search::step::Step;
 use crate::space::CompiledProblem;
+use crate::{EngineError, Participant};
 
 /// The name of the last step of this process, and how many steps in a row had it.
 static LAST_STEP: Mutex<(String, u32)> = Mutex::new((String::new(), 0));
@@ -36,8 +36,23 @@ fn get_step_name(search: &Search, compiled: &CompiledProblem) -> String {
     format!("{space}/{phase}")
 }
 
+fn get_breakpoint_directory() -> Option<PathBuf> {
+    std::env::var_os("FLEETCHECK_BREAKPOINT_DIR").map(PathBuf::from)
+}
+
+/// Returns whether the subdirectory `time-slices` exists, which keeps a suite's time slices from ending.
+/// Each calling thread has a file there, with its state count and whether walks have found a violation.
+pub fn extend_time_slice(participant: &dyn Participant) -> bool {
+    get_breakpoint_directory().is_some_and(|directory| {
+        let progress = participant.get_progress();
+        let has_violation = progress.walks.is_some_and(|it| it.violation.is_some());
+        let path = directory.join(format!("time-slices/{:?}", std::thread::current().id()));
+        std::fs::write(path, format!("{} {has_violation}", progress.state_count)).is_ok()
+    })
+}
+
 pub fn wait_at_breakpoint(search: &Search, compiled: &CompiledProblem) -> Result<(), EngineError> {
-    let Some(directory) = std::env::var_os("FLEETCHECK_BREAKPOINT_DIR").map(PathBuf::from) else {
+    let Some(directory) = get_breakpoint_directory() else {
         return Ok(());
     };
     let step_name = get_step_name(search, compiled);

@@ -96,3 +96,12 @@ impl TestHooks {
         None
     }
 }
+
+#[cfg(feature = "planted-faults")]
+pub use crate::breakpoint::extend_time_slice;
+
+/// Returns whether a test keeps the time slice of `_participant` from ending.
+#[cfg(not(feature = "planted-faults"))]
+pub fn extend_time_slice(_participant: &dyn crate::Participant) -> bool {
+    false
+}

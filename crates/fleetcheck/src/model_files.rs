@@ -23,6 +23,10 @@ pub struct ModelArguments {
     pub libraries: Vec<PathBuf>,
 }
 
+fn has_tla_extension(path: &Path) -> bool {
+    (path.extension()).is_some_and(|extension| extension.eq_ignore_ascii_case("tla"))
+}
+
 fn read_source(path: &Path) -> Result<SourceFile> {
     Ok(SourceFile {
         name: path.display().to_string(),
@@ -73,7 +77,7 @@ impl ModelArguments {
     pub fn create_spec_with_config(&self, default_config: Option<SourceFile>) -> Result<RunSpec> {
         let root = read_source(&self.path)?;
         let mut spec = RunSpec::new(&root.name, &root.text);
-        if !(self.path.extension()).is_some_and(|extension| extension.eq_ignore_ascii_case("tla")) {
+        if !has_tla_extension(&self.path) {
             ensure!(
                 self.config.is_none() && self.libraries.is_empty(),
                 CommandError::Invalid(format!(
@@ -129,8 +133,11 @@ pub fn list_model_paths(spec: &RunSpec) -> impl Iterator<Item = &Path> {
 }
 
 /// As [`list_model_paths`], for a saved run. A result does not name the imported modules, so every
-/// module in the directories that were searched counts.
-pub fn list_source_paths(result: &RunResult) -> Vec<PathBuf> {
+/// module in the directories that were searched counts. So do those of `outputs` that may be sources.
+pub fn list_source_paths<'a>(
+    result: &'a RunResult,
+    outputs: impl Iterator<Item = &'a Path>,
+) -> Vec<PathBuf> {
     let model_path = Path::new(&result.model_file);
     let libraries = result.libraries.iter().map(Path::new);
     let directories = libraries
@@ -140,5 +147,31 @@ pub fn list_source_paths(result: &RunResult) -> Vec<PathBuf> {
     let modules = (entries.map(|entry| entry.path()))
         .filter(|path| path.extension().is_some_and(|it| it == "tla"));
     let hashed = result.source_hashes.iter().map(|(name, _)| name.into());
-    modules.chain(hashed).chain([model_path.into()]).collect()
+    let outputs = outputs.filter(|path| may_be_source(result, path));
+    let others = outputs.chain([model_path]).map(PathBuf::from);
+    modules.chain(hashed).chain(others).collect()
+}
+
+/// Whether the file `path` has the name or the text of a source of `result`, or may be one of its
+/// modules. The paths in `result` are relative to an unknown directory, possibly on another machine.
+fn may_be_source(result: &RunResult, path: &Path) -> bool {
+    let Some(target) = path.canonicalize().ok().filter(|it| it.is_file()) else {
+        return false;
+    };
+    let sources = (result.source_hashes.iter().map(|(name, hash)| (name, hash)))
+        .chain([(&result.model_file, &result.model_hash)]);
+    let has_source_name = |path: &Path| {
+        let file_name = path.file_name().unwrap_or_default().to_string_lossy();
+        has_tla_extension(path) && has_tla_extension(Path::new(&result.model_file))
+            || sources
+                .clone()
+                .any(|(name, _)| Path::new(name).ends_with(&*file_name))
+    };
+    let has_source_text = |text: String| {
+        let actual_hash = RunSpec::new("", &text).compute_model_hash();
+        sources.clone().any(|(_, hash)| *hash == actual_hash)
+    };
+    has_source_name(path)
+        || has_source_name(&target)
+        || read_text_file(path).is_ok_and(has_source_text)
 }

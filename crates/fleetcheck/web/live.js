@@ -31,6 +31,26 @@ function getNodeKey(node) {
 }
 
 /**
+ * Sets the text of `node`, and keeps the ends of a selection that lie in it.
+ * @param {Node} node
+ * @param {string} text
+ * @returns {void}
+ */
+function replaceText(node, text) {
+  const selection = getSelection();
+  const range = selection?.rangeCount ? selection.getRangeAt(0) : new Range();
+  const { startContainer, startOffset, endContainer, endOffset } = range;
+  const isEndSelected = endOffset === node.nodeValue?.length;
+  node.nodeValue = text;
+  if (endContainer === node) {
+    range.setEnd(node, isEndSelected ? text.length : Math.min(endOffset, text.length));
+  }
+  if (startContainer === node) {
+    range.setStart(node, Math.min(startOffset, text.length));
+  }
+}
+
+/**
  * Makes `node` equal to `source`, which has the same key and may lose its children.
  * @param {Node} node
  * @param {Node} source
@@ -39,7 +59,7 @@ function getNodeKey(node) {
 function updateNode(node, source) {
   if (!(node instanceof Element && source instanceof Element)) {
     if (node.nodeValue !== source.nodeValue) {
-      node.nodeValue = source.nodeValue;
+      replaceText(node, source.nodeValue ?? "");
     }
     return;
   }

@@ -175,6 +175,11 @@ pub trait Encoding: Send + Sync {
         false
     }
 
+    /// Whether the model declares a view, which hides parts of a state from a search.
+    fn has_view(&self) -> bool {
+        false
+    }
+
     /// Whether a state holds the length of the path on which it was reached.
     fn has_level_variable(&self) -> bool {
         false

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use fleetcheck_engine::{Resources, WalkProgress};
-use fleetcheck_frontend::StopFlag;
+use fleetcheck_frontend::{StopFlag, Value};
 use fleetcheck_simulation::{
     DEFAULT_MAX_DEPTH, Finding, WalkContext, WalkOptions, WalkProblem, WalkStatistics, Walker,
 };
@@ -27,6 +27,9 @@ const MIN_MEMORY_LIMIT: u64 = 512 << 20;
 const MEMORY_DIVISOR: u64 = 16;
 /// Bounds the memory of one walk.
 const MAX_WALK_WORDS: usize = 1 << 20;
+/// Under a view, a walk ends at a state with this many values more than twice those of the first successor.
+/// A history that the view hides grows with every step, and so do the time and the memory of a step.
+const MAX_ADDED_VALUE_COUNT: usize = 128;
 
 /// The walks end when this is dropped.
 pub(crate) struct BackgroundWalks(Arc<Shared>);
@@ -209,7 +212,7 @@ impl Shared {
         loop {
             let problem = job.create_walk_problem(options);
             let found = match self.quota {
-                Some(_) => self.run_sequence(&problem)?,
+                Some(_) => self.run_sequence(&job, &problem)?,
                 None => Some(self.run_threads(&problem)?),
             };
             let Some((statistics, finding)) = found else {
@@ -258,10 +261,19 @@ impl Shared {
     /// Returns the first finding of the walks within the quota, and the walks of its batch.
     fn run_sequence(
         &self,
+        job: &Job,
         problem: &Arc<WalkProblem>,
     ) -> Result<Option<(WalkStatistics, Finding)>, JobError> {
         let context = WalkContext::new(self.memory_limit / MEMORY_DIVISOR, 1, self.stop.clone());
         let mut walker = Walker::new(problem, &context);
+        if self.job.compiled.encoding.has_view() {
+            let (compiled, first_count) = (job.compiled.clone(), OnceLock::new());
+            walker.set_final_states(move |state| {
+                let values = compiled.encoding.decode_state(state);
+                let count: usize = values.iter().map(Value::count_values).sum();
+                count > 2 * first_count.get_or_init(|| count) + MAX_ADDED_VALUE_COUNT
+            });
+        }
         let (next_batch, mut visited_count) = (AtomicU64::new(0), 0);
         while self.wait_for_quota(visited_count)? {
             let run_walk = || walker.run_next_walk(&next_batch, &mut visited_count);

@@ -145,18 +145,22 @@ impl Job {
         Ok(source.check_postcondition(state_count, level_counts.len(), &self.stop)?)
     }
 
-    fn collect_printed_text(&self, summary: &Summary) -> Option<PrintedText> {
-        let (max_depth, path, has_failed) = match &summary.counterexample {
+    pub(crate) fn collect_printed_text(
+        &self,
+        counterexample: Option<&Counterexample>,
+    ) -> Option<PrintedText> {
+        let options = &self.spec.options;
+        let depth_limit = options
+            .simulation
+            .map(|it| it.max_depth)
+            .or(options.max_depth);
+        let (max_depth, path, has_failed) = match counterexample {
             Some(it) if !matches!(it.kind, ViolationKind::FairCycle { .. }) => (
                 Some(it.rules.len()),
                 &it.states[..],
                 it.rules.len() == it.states.len(),
             ),
-            _ => (
-                self.spec.options.max_depth.map(|it| it as usize),
-                &[][..],
-                false,
-            ),
+            _ => (depth_limit.map(|it| it as usize), &[][..], false),
         };
         let (encoding, max_depth) = (&self.compiled.encoding, max_depth.unwrap_or(usize::MAX));
         Some(encoding.collect_printed_text(max_depth, path, has_failed, &self.stop))
@@ -216,7 +220,7 @@ impl Job {
             settings.classify_properties(outline, &covers_hit, violation.as_ref());
         let mut common = self.create_incomplete(&[], "");
         self.add_coverage(&mut common, &summary.rule_counts, &covers_hit);
-        common.printed = self.collect_printed_text(&summary);
+        common.printed = self.collect_printed_text(summary.counterexample.as_ref());
         if summary.reached_depth_bound && self.model.get_source().has_postcondition() {
             (common.warnings)
                 .push("the POSTCONDITION was not checked, because of --max-depth".to_owned());

@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use fleetcheck_engine::{
-    Coverage, LedgerEntry, Progress, count_ledger_states, measure_anonymous_bytes,
+    Coverage, LedgerEntry, Progress, SearchOrder, find_furthest_levels, measure_anonymous_bytes,
 };
 use fleetcheck_frontend::StopFlag;
 use itertools::Itertools;
@@ -29,7 +29,7 @@ impl Job {
         reason: String,
     ) -> RunResult {
         let mut result = self.create_incomplete(levels, reason);
-        update_state_count(&mut result, levels, progress);
+        result.states = RunResult::count_found_states(&self.spec, levels, Some(progress));
         // The ledger of a resumed search is published only after its first round.
         let is_current = result.states == progress.state_count;
         if let Some(coverage) = coverage.filter(|_| is_current && progress.state_count > 0) {
@@ -43,6 +43,20 @@ impl Job {
 }
 
 impl RunResult {
+    /// Returns the `states` of an incomplete result. A search that starts again keeps the
+    /// count of its logged `levels` until `progress` exceeds it.
+    pub fn count_found_states(
+        spec: &RunSpec,
+        levels: &[LedgerEntry],
+        progress: Option<&Progress>,
+    ) -> u128 {
+        let logged_count = find_furthest_levels(levels).iter().map(|it| it.count).sum();
+        // In level order, the count is that of the complete levels.
+        let progress = progress.filter(|_| spec.options.select_order() != SearchOrder::Levels);
+        let live_count = progress.map_or(0, |it| it.state_count);
+        (spec.adjustments.orbit_count).unwrap_or(live_count.max(logged_count))
+    }
+
     /// Creates the result of a search in other processes that has reached `progress`. It parses the
     /// model, and has only the fields of [`Self::create_incomplete`] if that fails. A violation of
     /// random walks is the verdict only if `has_ended`, since a run that continues may replace it.
@@ -54,12 +68,12 @@ impl RunResult {
         has_ended: bool,
     ) -> Self {
         let mut result = Self::create_incomplete(spec, levels, reason);
+        result.states = Self::count_found_states(spec, levels, progress);
         if let Some((model, settings)) = parse_within_limits(spec) {
             let unknown = Progress::default();
             let progress = progress.unwrap_or(&unknown);
             describe_model(&mut result, &model, &settings);
             result.reductions.symmetry = progress.has_symmetry;
-            update_state_count(&mut result, levels, progress);
             add_progress(&mut result, &model, &settings, progress);
             result.apply_orbit_facts(&spec.adjustments);
         }
@@ -89,14 +103,6 @@ fn parse_within_limits(spec: &RunSpec) -> Option<(LoadedModel, Settings)> {
     };
     std::thread::Builder::new().spawn(watch_limits).ok()?;
     parse_spec(spec, &stop).ok()
-}
-
-/// Takes the count of `progress`, unless `result` lists levels or has more states of an earlier strategy.
-fn update_state_count(result: &mut RunResult, levels: &[LedgerEntry], progress: &Progress) {
-    let is_behind = result.states > count_ledger_states(levels).max(progress.state_count);
-    if progress.state_count > 0 && result.level_counts.is_none() && !is_behind {
-        result.states = progress.state_count;
-    }
 }
 
 /// Adds the counts of `progress`, and divides the properties into those that it proves and the rest.

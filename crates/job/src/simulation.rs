@@ -96,6 +96,7 @@ impl Job {
             });
         }
         (result.depth, result.level_counts) = (None, None);
+        result.printed.clone_from(&self.simulation_text);
         result.simulation = Some(SimulationSummary {
             seed: options.seed,
             depth_limit: options.max_depth,
@@ -188,6 +189,7 @@ impl Job {
             (result.verdict, result.incomplete_reason) = (Verdict::Violation, None);
             (result.properties_not_checked).retain(|it| it.name != violation.property);
             result.violation = Some(violation);
+            result.printed = self.collect_printed_text(Some(path));
             (result.simulation.iter_mut()).for_each(|it| it.unshrunk_length = Some(length));
         }
         Ok(result)

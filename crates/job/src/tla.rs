@@ -185,6 +185,10 @@ impl Encoding for TlaEncoding {
         self.lowered.list_unfired_handlers(rule_counts, remarks)
     }
 
+    fn has_view(&self) -> bool {
+        self.checked.specification.view.is_some()
+    }
+
     fn compute_digest(&self, checksum: u128) -> u128 {
         multiply_checksums(checksum, self.lowered.get_digest_factor())
     }

@@ -9,7 +9,7 @@ use crate::TypedModel;
 use crate::outline::normalize_text;
 use crate::syntax::{ast, parse_items};
 use crate::typed::{
-    Domain, Expression, ExpressionKind, Quantifier, Span, Statement, StatementKind,
+    Domain, Expression, ExpressionKind, Quantifier, Span, Statement, StatementKind, VariableKind,
 };
 
 /// Returns the text of `model` with its constant overrides applied, without fairness and `leadsto`,
@@ -21,6 +21,7 @@ pub fn export_model(model: &TypedModel) -> String {
             edits: Vec::new(),
             visited_spans: HashSet::new(),
             replaced_spans: HashSet::new(),
+            writing_functions: HashSet::new(),
         };
         exporter.rewrite_code();
         exporter.rewrite_items(&parse_items(&model.source).expect("the model was parsed before"));
@@ -59,6 +60,8 @@ struct Exporter<'m> {
     visited_spans: HashSet<Span>,
     /// The bounds of intervals whose text is replaced.
     replaced_spans: HashSet<Span>,
+    /// The functions that may write a variable of the state or of their caller.
+    writing_functions: HashSet<usize>,
 }
 
 impl Exporter<'_> {
@@ -144,7 +147,10 @@ impl Exporter<'_> {
 
     fn rewrite_code(&mut self) {
         let model = self.model;
-        for function in &model.functions {
+        for (index, function) in model.functions.iter().enumerate() {
+            if self.may_write(&function.body) {
+                self.writing_functions.insert(index);
+            }
             self.rewrite_block(&function.body);
         }
         let rules = model.start_states.iter().chain(&model.rules);
@@ -168,6 +174,29 @@ impl Exporter<'_> {
                 }
             }
         }
+    }
+
+    /// Whether `block` may write a variable that is not local.
+    fn may_write(&self, block: &[Statement]) -> bool {
+        use StatementKind::{Assign, Call, Clear, Undefine};
+        block.iter().any(|Statement { kind, .. }| {
+            let (expressions, blocks) = kind.list_parts();
+            let is_write = match kind {
+                Assign { target, .. } | Clear(target) | Undefine(target) => (target
+                    .find_variable())
+                .is_none_or(|id| self.model.variables[id].kind != VariableKind::Local),
+                Call(call) => self.writing_functions.contains(&call.function),
+                _ => false,
+            };
+            is_write
+                || expressions.into_iter().any(|it| self.has_writing_call(it))
+                || blocks.into_iter().any(|it| self.may_write(it))
+        })
+    }
+
+    fn has_writing_call(&self, expression: &Expression) -> bool {
+        matches!(&expression.kind, ExpressionKind::Call(call) if self.writing_functions.contains(&call.function))
+            || (expression.kind.list_operands().into_iter()).any(|it| self.has_writing_call(it))
     }
 
     fn rewrite_block(&mut self, block: &[Statement]) {
@@ -222,6 +251,10 @@ impl Exporter<'_> {
     /// valid bound, and returns the condition under which it is not empty.
     fn guard_interval(&mut self, quantifier: &Quantifier) -> Option<String> {
         let bounds = get_stepped_bounds(quantifier)?;
+        // The condition would repeat the write, and an expression has no aliases to avoid that.
+        if bounds.iter().any(|it| self.has_writing_call(it)) {
+            return None;
+        }
         let texts = bounds.map(|bound| format!("({})", format_bound(self.model, bound)));
         Some(self.guard_bounds(bounds[1], texts))
     }

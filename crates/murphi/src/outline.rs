@@ -114,11 +114,16 @@ impl ScopeTexts {
     fn describe_dependencies(&self, span: Span, text: &str) -> String {
         let headers = self.headers.get(&span.start).map(|it| it.concat());
         let headers = headers.unwrap_or_default();
-        let words = headers.split(' ').chain(text.split(' ')).unique();
-        format!(
-            "{headers}{};",
-            words.filter_map(|word| self.types.get(word)).join(",")
-        )
+        let mut pending = Vec::from_iter(headers.split(' ').chain(text.split(' ')));
+        let mut types = BTreeMap::new();
+        while let Some(word) = pending.pop() {
+            if let Some(definition) = self.types.get(word)
+                && types.insert(word, definition).is_none()
+            {
+                pending.extend(definition.split(' '));
+            }
+        }
+        format!("{headers}{};", types.values().join(","))
     }
 }
 

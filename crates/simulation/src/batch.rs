@@ -77,7 +77,10 @@ pub struct Walker {
     stepper: Stepper,
     pub(crate) batch: Option<Batch>,
     candidates: Vec<u32>,
+    is_final_state: Option<StatePredicate>,
 }
+
+type StatePredicate = Box<dyn Fn(&[u64]) -> bool + Send>;
 
 impl Walker {
     pub fn new(problem: &Arc<WalkProblem>, context: &WalkContext) -> Self {
@@ -85,7 +88,13 @@ impl Walker {
             stepper: Stepper::new(problem, context),
             batch: None,
             candidates: Vec::new(),
+            is_final_state: None,
         }
+    }
+
+    /// Ends each walk at the first successor that satisfies `predicate`, after checking it.
+    pub fn set_final_states(&mut self, predicate: impl Fn(&[u64]) -> bool + Send + 'static) {
+        self.is_final_state = Some(Box::new(predicate));
     }
 
     /// Returns the number of states in which this walker has fired every rule.
@@ -151,6 +160,7 @@ impl Walker {
             stepper: &mut self.stepper,
             batch: &mut batch,
             candidates: &mut self.candidates,
+            is_final_state: self.is_final_state.as_ref(),
         };
         let counterexample = walk.run_walk();
         let failure = (counterexample.as_ref()).and_then(|it| self.stepper.get_failure(it));
@@ -178,6 +188,7 @@ struct Walk<'a> {
     stepper: &'a mut Stepper,
     batch: &'a mut Batch,
     candidates: &'a mut Vec<u32>,
+    is_final_state: Option<&'a StatePredicate>,
 }
 
 impl Walk<'_> {
@@ -346,6 +357,13 @@ impl Walk<'_> {
             };
             *node = archive.push_node(step, successor);
             stepper.check_state(archive.get_state(*node))?;
+            if self
+                .is_final_state
+                .is_some_and(|it| it(archive.get_state(*node)))
+            {
+                archive.mark_terminal(*node);
+                break;
+            }
             idle_count += u32::from(!is_replaying);
             if is_guided {
                 let novelty = archive.record_features();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use fleetcheck_engine::{LedgerEntry, Progress, Tally, find_furthest_levels};
+use fleetcheck_engine::{LedgerEntry, Progress};
 use fleetcheck_job::{CHECKER_VERSION, JobError, RunResult, RunSpec, Selector, Verdict};
 use fleetcheck_protocol::ClusterOptions;
 use serde::{Deserialize, Serialize};
@@ -332,13 +332,15 @@ impl Run {
                 }
                 _ => None,
             },
-            states: match &self.outcome {
-                Some(Outcome::Result(result)) => result.states,
-                _ => (self.submission.spec.adjustments.orbit_count).unwrap_or_else(|| {
-                    let levels = find_furthest_levels(&self.ledger);
-                    levels.into_iter().sum::<Tally>().count
-                }),
-            },
+            states: self.count_states(self.ending.as_ref().and_then(|it| it.progress.as_deref())),
+        }
+    }
+
+    /// Returns the `states` of [`Self::create_result`].
+    pub(crate) fn count_states(&self, progress: Option<&Progress>) -> u128 {
+        match &self.outcome {
+            Some(Outcome::Result(result)) => result.states,
+            _ => RunResult::count_found_states(&self.submission.spec, &self.ledger, progress),
         }
     }
 }
@@ -346,6 +348,36 @@ impl Run {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_repeated_search_has_one_count_in_its_summary_and_its_result() {
+        let level = fleetcheck_engine::Tally {
+            count: 232,
+            checksum: 1,
+        };
+        for (state_count, expected) in [(141, 232), (300, 300)] {
+            let progress = Progress {
+                state_count,
+                ..Progress::default()
+            };
+            let spec = RunSpec::new(
+                "model.m",
+                "var x: boolean; startstate begin x := true; end;",
+            );
+            let run = Run {
+                outcome: Some(Outcome::Cancelled),
+                ledger: vec![LedgerEntry::Level(level)],
+                ending: Some(Ending {
+                    time_ms: 0,
+                    checker_version: String::new(),
+                    progress: Some(progress.into()),
+                }),
+                ..Run::new(1, Submission::new(spec).into())
+            };
+            assert_eq!(run.create_summary().states, expected);
+            assert_eq!(run.get_result().unwrap().states, expected);
+        }
+    }
 
     #[test]
     fn a_logged_violation_replaces_the_verdict_verified() {

@@ -47,7 +47,7 @@ pub fn run_wait(arguments: &WaitArguments) -> Result<ExitStatus> {
         None => RunReference::Handle(*run).load_result(log)?,
     };
     // Only the result names the model.
-    let sources = list_source_paths(&result);
+    let sources = list_source_paths(&result, output.list_paths());
     output.validate_paths(&Vec::from_iter(sources.iter().map(PathBuf::as_path)))?;
     output.emit_result(&result, ScheduleSource::Log(log))
 }

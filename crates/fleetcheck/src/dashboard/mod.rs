@@ -9,7 +9,7 @@ mod page;
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use axum::Router;
@@ -19,13 +19,14 @@ use axum::middleware::from_fn_with_state;
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
 use clap::Args;
+use fleetcheck_cluster::api::RunStatus;
 use fleetcheck_cluster::client::{Client, ClientError};
 use fleetcheck_cluster::config::ClusterConfig;
 use fleetcheck_cluster::log::RunHandle;
 use fleetcheck_cluster::net::Principal;
+use tokio::sync::Semaphore;
 
 use self::monitor::Monitor;
-use self::page::Outage;
 use crate::console::print_stderr;
 use crate::exit::CommandError;
 use crate::files::read_text_file;
@@ -34,6 +35,9 @@ use crate::output::report::render_report;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often the history is sampled, whether or not a browser shows the page.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Limits the threads that render reports.
+static REPORT_PERMITS: Semaphore = Semaphore::const_new(1);
 
 #[derive(Args, Clone, Debug)]
 pub struct DashboardArguments {
@@ -86,7 +90,8 @@ fn start_server(
     print_stderr(&format!("Live page: http://{}/", listener.local_addr()?));
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
-        .max_blocking_threads(1)
+        // One serves the monitor while the other renders a report.
+        .max_blocking_threads(2)
         // A report derives a long trace from the model.
         .thread_stack_size(fleetcheck_job::MODEL_STACK_BYTES)
         .build()?;
@@ -101,7 +106,7 @@ fn start_server(
     Ok(())
 }
 
-/// Runs `action` on the thread that may block.
+/// Runs `action` on a thread that may block.
 async fn use_monitor<T: Send + 'static>(
     monitor: SharedMonitor,
     action: impl FnOnce(&mut Monitor) -> T + Send + 'static,
@@ -120,18 +125,14 @@ async fn sample_status(monitor: SharedMonitor) {
 }
 
 async fn serve_page(State(monitor): State<SharedMonitor>, RawQuery(query): RawQuery) -> Response {
+    let request_time = Instant::now();
     let render = move |monitor: &mut Monitor| {
-        let status = (monitor.fetch_status())
-            .and_then(|status| monitor.update_runs(&status).map(|()| status));
-        let status_code = match status {
-            Ok(_) => StatusCode::OK,
-            Err(_) => StatusCode::SERVICE_UNAVAILABLE,
+        monitor.update_page(request_time);
+        let status_code = match monitor.outage {
+            None => StatusCode::OK,
+            Some(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
-        let outage = status.err().map(|error| Outage {
-            error,
-            silent_nodes: monitor.list_silent_nodes(),
-        });
-        let page = page::render_live_page(monitor, outage.as_ref(), query.as_deref());
+        let page = page::render_live_page(monitor, monitor.outage.as_ref(), query.as_deref());
         (status_code, Html(page.into_string()))
     };
     use_monitor(monitor, render).await.into_response()
@@ -142,15 +143,19 @@ async fn serve_report(State(monitor): State<SharedMonitor>, Path(id): Path<Strin
         let message = format!("{id:?} is neither the id nor the handle of a run");
         return (StatusCode::BAD_REQUEST, message).into_response();
     };
-    use_monitor(monitor, move |monitor| {
-        create_report_response(monitor, handle)
-    })
-    .await
+    let permit = REPORT_PERMITS.acquire().await;
+    let fetch_run =
+        move |monitor: &mut Monitor| monitor.client.wait_for_run(handle, Duration::ZERO);
+    let status = use_monitor(monitor, fetch_run).await;
+    let render = move || {
+        let _permit = permit;
+        create_report_response(status, handle)
+    };
+    (tokio::task::spawn_blocking(render).await).expect("no request panics")
 }
 
-/// Interprets the model, so it needs the stack of the thread that may block.
-fn create_report_response(monitor: &mut Monitor, handle: RunHandle) -> Response {
-    let status = monitor.client.wait_for_run(handle, Duration::ZERO);
+/// Interprets the model, so it needs the stack of a thread that may block, and must not lock the monitor.
+fn create_report_response(status: Result<RunStatus, ClientError>, handle: RunHandle) -> Response {
     let (status_code, message) = match status.map(|status| status.get_result()) {
         Ok(Ok(result)) => return Html(render_report(&result).into_string()).into_response(),
         Ok(Err(error)) => (

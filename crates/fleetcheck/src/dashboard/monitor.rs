@@ -12,6 +12,7 @@ use fleetcheck_cluster::{NodeId, RunId};
 use itertools::Itertools;
 
 use super::faults::FaultHistory;
+use super::page::Outage;
 use crate::output::text::format_headline;
 use crate::output::values::list_changed_options;
 use crate::progress::ProgressHistory;
@@ -40,6 +41,10 @@ pub struct Monitor {
     pub faults: FaultHistory,
     /// The last answer of a leader.
     pub last_status: Option<ClusterStatus>,
+    /// Why the last [`Self::update_page`] failed, if it did.
+    pub outage: Option<Outage>,
+    /// When that update ended.
+    update_time: Instant,
     /// The nodes of the cluster file, by id.
     nodes: Vec<NodeConfig>,
 }
@@ -50,6 +55,8 @@ impl Monitor {
             client,
             nodes,
             last_status: None,
+            outage: None,
+            update_time: Instant::now(),
             start_time: Instant::now(),
             runs: Vec::new(),
             progress: BTreeMap::new(),
@@ -78,8 +85,22 @@ impl Monitor {
         Ok(status)
     }
 
+    /// Fetches all that the page shows. Requests share an outage that was found after their
+    /// `request_time`, so that they do not each wait for a timeout in turn.
+    pub fn update_page(&mut self, request_time: Instant) {
+        if self.outage.is_some() && self.update_time > request_time {
+            return;
+        }
+        let result = (self.fetch_status()).and_then(|status| self.update_runs(&status));
+        self.outage = result.err().map(|error| Outage {
+            error,
+            silent_nodes: self.list_silent_nodes(),
+        });
+        self.update_time = Instant::now();
+    }
+
     /// Lists the nodes that do not answer, each with its id.
-    pub fn list_silent_nodes(&self) -> Vec<(NodeId, NodeConfig)> {
+    fn list_silent_nodes(&self) -> Vec<(NodeId, NodeConfig)> {
         let addresses = self.client.list_silent_addresses();
         let is_member = |id: NodeId| {
             (self.last_status.as_ref())
@@ -92,7 +113,7 @@ impl Monitor {
     }
 
     /// Fetches the list of runs. A run itself is fetched only when its phase has changed.
-    pub fn update_runs(&mut self, status: &ClusterStatus) -> Result<(), ClientError> {
+    fn update_runs(&mut self, status: &ClusterStatus) -> Result<(), ClientError> {
         let is_listed = |run: &&RunSummary| run.queue_position <= Some(LISTED_RUN_COUNT);
         let unfinished = status.queue.iter().filter(is_listed).cloned();
         let unfinished = unfinished.sorted_by_key(|run| run.queue_position);

@@ -11,7 +11,7 @@ pub mod text;
 pub mod trace;
 pub mod values;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::Args;
@@ -40,10 +40,15 @@ pub struct OutputArguments {
 }
 
 impl OutputArguments {
-    /// See [`validate_outputs`].
-    pub fn validate_paths(&self, inputs: &[&std::path::Path]) -> Result<()> {
+    /// Lists the files that the options name.
+    pub fn list_paths(&self) -> impl Iterator<Item = &Path> {
         let outputs = [&self.schedule_out, &self.itf_out, &self.report];
-        validate_outputs(outputs.into_iter().flatten().map(PathBuf::as_path), inputs)
+        outputs.into_iter().flatten().map(PathBuf::as_path)
+    }
+
+    /// See [`validate_outputs`].
+    pub fn validate_paths(&self, inputs: &[&Path]) -> Result<()> {
+        validate_outputs(self.list_paths(), inputs)
     }
 
     /// Writes the files, prints `result`, and returns the verdict's exit status. `source` says

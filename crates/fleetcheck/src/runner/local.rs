@@ -5,7 +5,9 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::Result;
-use fleetcheck_engine::{EngineError, LedgerEntry, MemoryPool, Participant, Resources, run_alone};
+use fleetcheck_engine::{
+    EngineError, LedgerEntry, MemoryPool, Participant, Resources, extend_time_slice, run_alone,
+};
 use fleetcheck_job::{
     Execution, JobError, MODEL_STACK_BYTES, RunResult, RunSpec, get_default_memory_limit,
     get_default_thread_count,
@@ -106,6 +108,8 @@ fn supervise_search(
         loop {
             match receiver.recv_timeout(POLL_INTERVAL) {
                 Ok(outcome) => return outcome,
+                Err(RecvTimeoutError::Timeout) if stop.will_resume() && extend_time_slice(node) => {
+                }
                 Err(RecvTimeoutError::Timeout) if stop.get_reason().is_some() => node.abort_epoch(),
                 Err(RecvTimeoutError::Timeout) => display.update(&node.get_progress(), None),
                 Err(RecvTimeoutError::Disconnected) => {

@@ -73,6 +73,19 @@ Live == <>(1 \div (1 - n) = 5)"#;
 }
 
 #[test]
+fn skipped_property_that_fails_in_every_state_does_not_select_the_failed_step() {
+    let definitions = r#"Fail == Assert(FALSE, "of the step") /\ UNCHANGED <<n, rows>>
+Named == Increment \/ Fail
+Inline == (n' = 1 - n /\ UNCHANGED rows) \/ (n' = Assert(FALSE, "of the step") /\ UNCHANGED rows)
+Live == <>(1 \div (n - n) = 5)"#;
+    for action in ["Named", "Inline"] {
+        let sandbox = create_sandbox(definitions, &format!("{action} PROPERTY Live"));
+        let violation = find_violation(&sandbox, "check --skip-liveness", 1);
+        assert_contains(violation["property"].as_str().unwrap(), "of the step");
+    }
+}
+
+#[test]
 fn walk_may_pass_a_state_in_which_another_disjunct_fails() {
     let (increment, failure) = ("n' = n + 1", r"n > 0 /\ n' = 1 \div 0");
     for step in [

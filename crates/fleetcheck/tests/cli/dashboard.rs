@@ -1,6 +1,10 @@
 //! The live page and the metrics of a cluster on loopback.
 
 use std::process::Stdio;
+use std::time::Instant;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 
 use crate::simulation::DEEP_COUNTER;
 use crate::support::{
@@ -23,6 +27,12 @@ pub fn start_cluster(sandbox: &Sandbox, options: &str) -> (ChildGuard, String) {
     );
     let url = read_after_marker(launcher.0.stderr.take().unwrap(), "Live page: ");
     (launcher, url)
+}
+
+pub fn kill_node(sandbox: &Sandbox, node_id: usize) {
+    let nodes: Value = serde_json::from_str(&sandbox.read_file("cluster/nodes.json")).unwrap();
+    let process_id = Pid::from_raw(nodes[node_id]["pid"].as_i64().unwrap() as i32).unwrap();
+    kill_process(process_id, Signal::KILL).unwrap();
 }
 
 pub fn create_http_agent() -> ureq::Agent {
@@ -168,4 +178,21 @@ fn token_is_required_on_every_path() {
             200
         );
     }
+}
+
+#[test]
+fn viewers_of_an_unavailable_cluster_do_not_wait_for_each_other() {
+    const VIEWER_COUNT: u64 = 30;
+    let sandbox = Sandbox::new(COUNTER);
+    let (_launcher, url) = start_cluster(&sandbox, "--workers 1");
+    sandbox.check_model(CLUSTER, 0);
+    (0..3).for_each(|node_id| kill_node(&sandbox, node_id));
+    let start_time = Instant::now();
+    std::thread::scope(|scope| {
+        for _ in 0..VIEWER_COUNT {
+            scope.spawn(|| assert_contains(&fetch_url(&url, &[]).1, "The cluster is unavailable"));
+        }
+    });
+    // One request for the status times out after 2 s.
+    assert!(start_time.elapsed().as_secs() < VIEWER_COUNT);
 }

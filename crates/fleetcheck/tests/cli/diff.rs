@@ -89,3 +89,21 @@ Group == Permutations(P)";
     };
     assert_eq!(["1 2", "2 3"].map(has_fallen), [false, true]);
 }
+
+#[test]
+fn type_counts_through_the_types_that_name_it() {
+    let sandbox = Sandbox::new("");
+    for range in ["0..1", "2..3"] {
+        let text = format!(
+            r#"type Base: {range}; Middle: Base; Index: Middle; var x: 0..3;
+            startstate begin x := 0; end;
+            ruleset i: Index do rule "assign" begin x := i; end; end;"#
+        );
+        sandbox.write_file("model.m", text);
+        sandbox.check_model("", 0);
+    }
+    assert_eq!(
+        compare_runs(&sandbox, "1 2")["changed"],
+        json!(["rule \"assign\""])
+    );
+}

@@ -1,6 +1,6 @@
 //! `replay` calls a schedule harmless only if it is sure to have run the schedule's own steps.
 
-use crate::support::Sandbox;
+use crate::support::{Sandbox, assert_contains};
 
 impl Sandbox {
     /// Writes `NAME.tla`, a module with `body` that extends `Naturals` and `TLC`.
@@ -162,4 +162,93 @@ Small == last.high < 2";
         "reproduced",
     )];
     assert_outcomes(&sandbox, "Mail.tla", &edits);
+}
+
+#[test]
+fn step_that_moves_into_a_rule_of_the_schedule_is_not_harmless() {
+    let rules = r#"rule "send" a = 0 ==> begin a := a + 1; end; rule "resend" a > 0"#;
+    for ending in [
+        r#"end; invariant "few" a < 3;"#,
+        r#"assert a < 3 "few"; end;"#,
+    ] {
+        let sandbox = Sandbox::new(format!(
+            r#"{COUNTERS}rule "tick" begin b := 1 - b; end; {rules} ==> begin a := a + 1; {ending}"#
+        ));
+        let body = r#"==> begin a := a + 1; assert a < 3 "few"; end;"#;
+        let body = match ending.contains("assert") {
+            true => body,
+            false => "==> begin a := a + 1; end;",
+        };
+        let merged = format!(r#"rule "send" a != 1 {body} rule "resend" a = 1"#);
+        let split =
+            format!(r#"rule "send" a < 2 {body} rule "last" a = 2 {body} rule "resend" false"#);
+        let both_split =
+            format!(r#"rule "send" false {body} rule "any" true {body} rule "resend" false"#);
+        let edits = [
+            (rules, &*merged, "undecided"),
+            (rules, &split, "undecided"),
+            (rules, &both_split, "undecided"),
+            ("a > 0", "a = 1", "not-applicable"),
+        ];
+        assert_outcomes(&sandbox, "model.m", &edits);
+    }
+}
+
+#[test]
+fn moved_step_is_found_among_many_instances() {
+    let rule = r#"rule "send" a < 3 ==> begin a := a + 1; end;"#;
+    let sandbox = Sandbox::new(format!("{COUNTERS}{rule} invariant \"few\" a < 3;"));
+    let [moved, fixed] = [3, 0].map(|value| {
+        rule.replace("< 3", "< 2")
+            + &format!("ruleset k: 0..999 do rule begin a := k = 500 ? {value} : 0; end; end;")
+    });
+    let edits = [
+        (rule, &*moved, "undecided"),
+        (rule, &fixed, "not-applicable"),
+    ];
+    assert_outcomes(&sandbox, "model.m", &edits);
+}
+
+#[test]
+fn blocked_schedule_with_too_many_variants_is_undecided() {
+    let sandbox = Sandbox::new(
+        r#"const IS_SPLIT: false; var count: 0..8; code: 0..99999999;
+        startstate begin count := 0; code := 0; end;
+        rule "send" !IS_SPLIT ==> begin count := count + 1; code := code * 10 + 5; end;
+        ruleset digit: 0..9 do
+          rule "resend" IS_SPLIT ==> begin count := count + 1; code := code * 10 + digit; end;
+        end;
+        invariant "other code" code != 55555555;"#,
+    );
+    sandbox.check_model("--schedule-out schedule.json", 1);
+    let text = sandbox.read_file("model.m");
+    sandbox.write_file("model.m", text.replace("false", "true"));
+    let output = sandbox.run_command("replay model.m schedule.json", 3);
+    assert_contains(&output.stdout, "variants of the schedule exceed");
+}
+
+#[test]
+fn rules_that_exchange_their_steps_are_not_harmless() {
+    let [rules, exchanged] = [[0, 1], [1, 0]].map(|[first, second]| {
+        let body = "==> begin a := a + 1; end;";
+        format!(r#"rule "send" a = {first} {body} rule "resend" a = {second} {body}"#)
+    });
+    let sandbox = Sandbox::new(format!("{COUNTERS}{rules} invariant \"few\" a < 2;"));
+    assert_outcomes(&sandbox, "model.m", &[(&rules, &exchanged, "undecided")]);
+}
+
+#[test]
+fn schedule_without_a_nested_checksum_is_harmless_after_a_fix() {
+    let sandbox = Sandbox::new("");
+    let body = r"VARIABLE n
+Init == n = 0
+Reset == n' = 0
+Next == Reset \/ (n < 1 /\ n' = n + 1)
+Once == n <= 1";
+    sandbox.write_module("Relay", body);
+    let schedule = r#"{"version": 1, "constants": {}, "config": ["INIT Init NEXT Next INVARIANT Once"],
+        "violation": {"invariant": {"name": "Once"}}, "start_state": {"name": "Init"},
+        "steps": [{"name": "Next"}, {"name": "Next"}]}"#;
+    sandbox.write_file("schedule.json", schedule);
+    assert_eq!(replay_schedule(&sandbox, "Relay.tla"), "not-applicable");
 }

@@ -39,6 +39,19 @@ fn postcondition_prints_in_a_check_and_is_unchecked_in_a_simulation() {
 }
 
 #[test]
+fn simulation_prints_with_and_without_a_violation() {
+    for (limit, expected_exit_code) in [(3, 3), (2, 1)] {
+        let definitions = format!(r"ASSUME PrintT(7) Small == PrintT(x) /\ x < {limit}");
+        let sandbox = create_sandbox(&definitions, "INVARIANT Small");
+        let output = sandbox.run_command("simulate Main.tla --walks 5 --json", expected_exit_code);
+        assert_eq!(
+            output.parse_json()["printed"]["lines"],
+            json!(["7", "0", "1", "2"])
+        );
+    }
+}
+
+#[test]
 fn reader_of_an_incomplete_run_does_not_evaluate_a_large_constant() {
     let definitions = r"CONSTANT Routes
 AllRoutes == [source \in 1..3000 |-> [target \in 1..3000 |-> <<source, target>>]]";
@@ -69,6 +82,23 @@ fn exported_loop_evaluates_a_call_once_and_balances_its_parentheses() {
     );
     let exported = sandbox.run_command("export model.m", 0).stdout;
     sandbox.write_file("model.m", exported + "invariant x = 1 & y = 1;");
+    sandbox.check_model("--deadlock off", 0);
+}
+
+#[test]
+fn exported_quantifier_evaluates_a_writing_bound_once() {
+    let sandbox = Sandbox::new(
+        "var x: 0..99; holds: boolean;
+        procedure increment(var value: 0..99); begin value := value + 1; end;
+        function take(): 0..99; begin increment(x); return x; end;
+        startstate begin
+          x := 0;
+          holds := forall i := 1 to take() by 1 do i > 0 end;
+          holds := exists i := 1 to take() by 1 do i > 1 end;
+        end;
+        invariant x = 2 & holds;",
+    );
+    sandbox.write_file("model.m", sandbox.run_command("export model.m", 0).stdout);
     sandbox.check_model("--deadlock off", 0);
 }
 

@@ -1,11 +1,10 @@
 //! What random walks have found when a run stops.
 
 use std::process::{Child, Stdio};
-use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::support::{Output, Sandbox, read_after_marker};
+use crate::support::{Output, Sandbox, read_after_marker, wait_until};
 
 /// Its only schedule has 2,000 slow steps, so shrinking takes a thousand times as long as a walk.
 const UNSHRINKABLE: &str = r#"
@@ -105,20 +104,24 @@ fn suite_keeps_what_a_time_slice_found() {
         format!("version = 1\n{}", String::from_iter(entries)),
     );
     sandbox.set_breakpoint("exploring", 3);
-    let stop_after_time_slice = |attempt: usize| {
-        let mut child = sandbox.spawn_piped(&format!(
-            "suite suite.toml --threads 3 --space flat --full-width --memory-limit 2GiB --json \
-             --data-dir data-{attempt}"
-        ));
-        sandbox.wait_for_hits(attempt, || child.try_wait().unwrap().is_some());
-        // A time slice is 3 s of wall time, which no breakpoint holds.
-        std::thread::sleep(Duration::from_secs(4));
-        terminate_child(child).parse_json()["runs"].take()
-    };
-    // On an overloaded machine, a time slice may end before it has found anything.
-    let runs = (1..=10)
-        .map(stop_after_time_slice)
-        .find(|runs| runs[1]["result"]["states"] != 0 && runs[2]["status"] == "failed")
-        .expect("no suite has kept the states and the violation of its time slices");
+    let directory = sandbox.get_path("time-slices");
+    std::fs::create_dir(&directory).unwrap();
+    let mut child = sandbox.spawn_piped(
+        "suite suite.toml --threads 3 --space flat --full-width --memory-limit 2GiB --json",
+    );
+    sandbox.wait_for_hits(1, || child.try_wait().unwrap().is_some());
+    wait_until(|| {
+        let entries = directory.read_dir().unwrap().flatten();
+        let texts = entries.map(|entry| std::fs::read_to_string(entry.path()).unwrap());
+        let texts = Vec::from_iter(texts.filter(|it| !it.is_empty() && !it.starts_with('0')));
+        texts.len() == 3 && texts.iter().any(|it| it.ends_with("true"))
+    });
+    // The next hit is that of the first run, which continues after all time slices have ended.
+    std::fs::remove_file(sandbox.get_path(&format!("hit-{}", child.id()))).unwrap();
+    std::fs::rename(directory, sandbox.get_path("ended-time-slices")).unwrap();
+    sandbox.wait_for_hits(1, || child.try_wait().unwrap().is_some());
+    let runs = terminate_child(child).parse_json()["runs"].take();
+    assert!(runs[1]["result"]["states"].as_u64().unwrap() > 0);
+    assert_eq!(runs[2]["status"], "failed");
     assert_eq!(runs[2]["result"]["saved"], true);
 }

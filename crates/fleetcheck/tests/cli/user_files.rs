@@ -75,6 +75,40 @@ fn output_cannot_replace_a_source_of_a_saved_run() {
 }
 
 #[test]
+fn output_cannot_replace_a_source_of_a_run_from_another_directory() {
+    let sandbox = create_tla_sandbox();
+    sandbox.write_file("Main.cfg", "INIT Init NEXT Next");
+    sandbox.write_file("model.m", COUNTER);
+    sandbox.run_command("check Main.tla", 0);
+    sandbox.run_command("check model.m", 0);
+    sandbox.write_file("Main.cfg", "INIT Init NEXT Next INVARIANT Bounded");
+    let directory = sandbox.get_path("reports");
+    fs::create_dir(&directory).unwrap();
+    symlink("../Main.cfg", directory.join("symbolic")).unwrap();
+    fs::hard_link(sandbox.get_path("model.m"), directory.join("hard")).unwrap();
+    for name in ["report", "wait"] {
+        for (run_id, path, expected_exit_code) in [
+            (1, "../Main.tla", 2),
+            (1, "../Main.cfg", 2),
+            (1, "../Base.tla", 2),
+            (1, "symbolic", 2),
+            (2, "../model.m", 2),
+            (2, "hard", 2),
+            (2, "run.html", 0),
+        ] {
+            let arguments = format!("{name} {run_id} --data-dir ../data --report {path}");
+            let output = sandbox
+                .create_command(&arguments)
+                .current_dir(&directory)
+                .output();
+            let output = Output::from(output.unwrap());
+            assert_eq!(output.exit_code, expected_exit_code, "{arguments}");
+            assert_eq!(output.stderr.contains("an input"), expected_exit_code == 2);
+        }
+    }
+}
+
+#[test]
 fn output_cannot_replace_a_model_whose_path_is_not_utf8() {
     let sandbox = Sandbox::new("");
     let directory = sandbox.get_path("").join(OsStr::from_bytes(b"entw\xfcrfe"));

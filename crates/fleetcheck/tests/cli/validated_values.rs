@@ -107,3 +107,12 @@ fn last_line_may_be_cut_at_any_byte() {
         sandbox.run_command("validate model.m log.ndjson", 0);
     }
 }
+
+#[test]
+fn array_does_not_match_a_murphi_record() {
+    let sandbox = Sandbox::new(
+        "var r: record a, b: 0..3; end; startstate begin r.a := 1; r.b := 2; end; rule begin r.a := 1; end;",
+    );
+    validate_state(&sandbox, "model.m", r#"{"r": {"a": 1, "b": 2}}"#, 0);
+    validate_state(&sandbox, "model.m", r#"{"r": [1, 2]}"#, 1);
+}

@@ -62,3 +62,47 @@ fn a_pause_does_not_change_the_verdict_of_a_small_search() {
 fn the_walks_of_a_large_search_end_before_its_verdict() {
     assert_same_result_everywhere(60, "violation");
 }
+
+/// Checks 2^17 states with a `VIEW` that hides the variable `hidden`, and returns the verdict.
+fn check_hidden_variable(initial_value: &str, next_value: &str, invariant: &str) -> Value {
+    let sandbox = Sandbox::new("");
+    let body = format!(
+        r"VARIABLES bits, hidden
+Init == bits = [i \in 1..17 |-> 0] /\ hidden = {initial_value}
+Next == \E i \in 1..17 : bits' = [bits EXCEPT ![i] = 1 - @] /\ hidden' = {next_value}
+View == bits
+Inv == {invariant}"
+    );
+    sandbox.write_module("Bits", &body);
+    sandbox.write_file("Bits.cfg", "INIT Init NEXT Next INVARIANT Inv VIEW View");
+    let arguments = "check Bits.tla --threads 2 --memory-limit 448MiB --deadline 300s --json";
+    Output::from(sandbox.create_command(arguments).output().unwrap()).parse_json()["verdict"].take()
+}
+
+#[test]
+fn walks_through_a_growing_history_do_not_prevent_the_verdict() {
+    for (initial_value, next_value, invariant) in [
+        ("<<>>", "<<i, hidden>>", "bits[1] < 2"),
+        (
+            "[count |-> 0, entries |-> {}]",
+            r"[count |-> hidden.count + 1, entries |-> hidden.entries \cup {<<hidden.count, i, 0>>}]",
+            r"\A a, b, c \in hidden.entries : a[2] + b[2] + c[2] > 0",
+        ),
+    ] {
+        assert_eq!(
+            check_hidden_variable(initial_value, next_value, invariant),
+            "verified"
+        );
+    }
+}
+
+/// Known issue: the fixed sequence of walks misses a rare violation that a `VIEW` hides.
+#[test]
+#[should_panic(expected = "verified")]
+fn walks_find_a_rare_violation_that_a_view_hides() {
+    let next_value = r"IF hidden < 30 \/ i = 1 + ((hidden * 7) % 17) THEN hidden + 1 ELSE 30";
+    assert_eq!(
+        check_hidden_variable("0", next_value, "hidden < 60"),
+        "violation"
+    );
+}

@@ -23,7 +23,7 @@ use ending::{check_deadlock, check_goals, check_lasso, close_loop};
 use goal::{Goal, find_ambiguity, find_unresolved_step};
 pub(crate) use naming::name_path;
 pub use naming::{SearchStep, Target};
-use substitution::find_substitute_rule;
+use substitution::find_moved_steps;
 use walk::{Halt, Walk};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -113,19 +113,12 @@ pub(crate) fn replay_schedule(
     }
     report.trace = walk.path.create_trace(interpreter);
     let unresolved = find_unresolved_step(&catalogs, schedule);
-    let find_split_rule = || {
-        matches!(result, Err(Halt::Blocked(_))).then_some(())?;
-        let rule = find_substitute_rule(&walk, &catalogs, schedule, options)?;
-        Some(format!(
-            "step {} no longer applies, but the violation occurs if {:?} takes its place",
-            report.trace.len(),
-            catalogs.rules.declarations[rule].name
-        ))
-    };
-    let ambiguity = (walk.ambiguity.clone())
-        .or_else(|| find_ambiguity(&catalogs, schedule))
-        .or_else(find_split_rule);
-    (report.outcome, report.message) = match (result, unresolved, walk.other_finding, ambiguity) {
+    let other_finding = walk.other_finding.take();
+    let mut ambiguity = (walk.ambiguity.take()).or_else(|| find_ambiguity(&catalogs, schedule));
+    if let (Err(Halt::Blocked(_)), None, None) = (&result, &other_finding, &ambiguity) {
+        ambiguity = find_moved_steps(walk, &catalogs, schedule, options);
+    }
+    (report.outcome, report.message) = match (result, unresolved, other_finding, ambiguity) {
         (Err(Halt::Reproduced(finding)), ..) => {
             let violation = report.violation.insert(finding.violation);
             (ReplayStatus::Reproduced, format!("reproduced: {violation}"))
@@ -217,16 +210,28 @@ fn run_schedule<I: Interpreter>(
         Err(Halt::Blocked(_)) => walk.path.get_length(),
         Err(halt) => return Err(halt),
     };
-    let (claimed, others): (Vec<_>, Vec<_>) = (0..walk.interpreter.get_properties().len())
-        .partition(|&index| walk.goal.has_property(index));
-    check_deadlock(walk, DeadlockMode::Off)?;
-    let unfairness = check_lasso(walk, loop_start, &claimed)?;
-    check_goals(walk, &claimed, options)?;
+    let unfairness = check_claim(walk, loop_start, options)?;
     result?;
     check_deadlock(walk, options.deadlock)?;
     if options.checks_liveness && walk.other_finding.is_none() {
+        let indexes = 0..walk.interpreter.get_properties().len();
+        let others = Vec::from_iter(indexes.filter(|&index| !walk.goal.has_property(index)));
         check_lasso(walk, loop_start, &others)?;
         check_goals(walk, &others, options)?;
     }
+    Ok(unfairness)
+}
+
+/// Checks the end of `walk` for the claimed violation. Returns why its loop is not fair, if it is not.
+fn check_claim<I: Interpreter>(
+    walk: &mut Walk<I>,
+    loop_start: usize,
+    options: &ReplayOptions,
+) -> Result<Option<String>, Halt> {
+    let indexes = 0..walk.interpreter.get_properties().len();
+    let claimed = Vec::from_iter(indexes.filter(|&index| walk.goal.has_property(index)));
+    check_deadlock(walk, DeadlockMode::Off)?;
+    let unfairness = check_lasso(walk, loop_start, &claimed)?;
+    check_goals(walk, &claimed, options)?;
     Ok(unfairness)
 }

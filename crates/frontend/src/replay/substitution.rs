@@ -1,108 +1,202 @@
-//! Recognizes a rule that was split: a step is blocked, but another rule now takes it.
+//! Recognizes steps that have moved: their rule blocks them, but another rule now takes them.
 
 use std::collections::HashSet;
 
 use itertools::Itertools;
 
-use super::goal::Goal;
-use super::naming::describe_choice;
+use super::ending::close_loop;
 use super::walk::{Halt, Walk};
-use super::{ReplayOptions, run_schedule};
+use super::{ReplayOptions, check_claim};
 use crate::catalog::Catalogs;
-use crate::{Interpreter, Reference, Schedule};
+use crate::{Claim, Effect, Firing, Interpreter, Schedule};
 
-/// The variants of a schedule that are run, and their steps together.
-const MAX_VARIANT_COUNT: usize = 256;
-const MAX_STEP_COUNT: usize = 20_000;
-/// The states that a variant explores for a "stays possible" property.
-const MAX_REGION_STATES: usize = 256;
+/// The steps of a search, beyond the length of the schedule.
+const MAX_STEP_COUNT: usize = 200_000;
+/// The same for the search in which any rule may take any blocked step.
+const MAX_UNRESTRICTED_STEP_COUNT: usize = 10_000;
+/// The steps that deciding a "stays possible" property counts as.
+const REGION_STEP_COUNT: usize = 500;
 
-/// Returns a rule that `schedule` does not name, and with which in place of its blocked steps it
-/// reproduces its violation. `walk` has ended before the first of those steps.
-pub(super) fn find_substitute_rule<I: Interpreter>(
-    walk: &Walk<I>,
+/// Returns why the blocked steps of `schedule` may have moved: the violation occurs if other rules
+/// take them, or a limit prevents ruling that out. `walk` has ended before the first of those steps.
+pub(super) fn find_moved_steps<I: Interpreter>(
+    walk: Walk<I>,
     catalogs: &Catalogs,
     schedule: &Schedule,
     options: &ReplayOptions,
-) -> Option<usize> {
-    let (interpreter, rules) = (walk.interpreter, &catalogs.rules);
-    let options = ReplayOptions {
-        checks_liveness: false,
-        state_limit: options.state_limit.min(MAX_REGION_STATES),
-        search_region: &|_| Err(format!("the region exceeds {MAX_REGION_STATES} states")),
-        ..*options
+) -> Option<String> {
+    let index = walk.path.states.len().checked_sub(1)?;
+    let find_rule = |step| catalogs.rules.find_declaration(step).ok();
+    let step_rules: Vec<_> = schedule
+        .steps
+        .iter()
+        .map(find_rule)
+        .collect::<Option<_>>()?;
+    let mut search = VariantSearch {
+        blocked_rule: *step_rules.get(index)?,
+        named_rules: step_rules.iter().copied().collect(),
+        step_rules,
+        walk,
+        catalogs,
+        schedule,
+        options,
+        remaining_step_count: MAX_STEP_COUNT + schedule.steps.len(),
     };
-    let find_rule = |step| rules.find_declaration(step).ok();
-    let blocked_rule = find_rule(schedule.steps.get(walk.path.get_length())?)?;
-    let named_rules: HashSet<_> = schedule.steps.iter().filter_map(find_rule).collect();
-    let mut remaining_count = (MAX_STEP_COUNT / schedule.steps.len()).min(MAX_VARIANT_COUNT);
-    let candidates = (0..rules.declarations.len()).filter(|rule| !named_rules.contains(rule));
-    for rule in candidates.sorted_by_key(|rule| rule.abs_diff(blocked_rule)) {
-        let mut pending = list_substitutes(walk, catalogs, schedule, rule);
-        let mut variant = None;
-        while let Some((index, substitute)) = pending.pop() {
-            remaining_count = remaining_count.checked_sub(1)?;
-            // The search is depth-first, so the substitutes before `index` still apply.
-            let variant = variant.get_or_insert_with(|| schedule.clone());
-            variant.steps[index..].clone_from_slice(&schedule.steps[index..]);
-            variant.steps[index] = substitute;
-            let goal = Goal::resolve(interpreter, catalogs, &schedule.violation).ok()?;
-            let mut walk = Walk::new(interpreter, catalogs, goal);
-            match run_schedule(&mut walk, variant, &options) {
-                Err(Halt::Reproduced(_)) => return Some(rule),
-                Err(Halt::Blocked(_))
-                    if walk.path.get_length() > index
-                        && schedule
-                            .steps
-                            .get(walk.path.get_length())
-                            .and_then(find_rule)
-                            == Some(blocked_rule) =>
-                {
-                    pending.extend(list_substitutes(&walk, catalogs, schedule, rule));
-                }
-                _ => {}
-            }
-        }
+    let mut result = search.find_violating_variant(index);
+    if result == Ok(false) {
+        // Several rules may have exchanged steps. This search is mostly one of the whole model, so
+        // its limit casts no doubt on a fix.
+        search.named_rules.clear();
+        search.remaining_step_count = MAX_UNRESTRICTED_STEP_COUNT + schedule.steps.len();
+        result = Ok(search.find_violating_variant(index) == Ok(true));
     }
-    None
+    let cause = match result {
+        Ok(false) => return None,
+        Ok(true) => {
+            let rule = search.walk.path.steps[index + 1].declaration;
+            let name = &catalogs.rules.declarations[rule].name;
+            format!("the violation occurs if {name:?} takes its place")
+        }
+        Err(limit) => format!("it may have moved into another rule: {limit}"),
+    };
+    Some(format!("step {} no longer applies, but {cause}", index + 1))
 }
 
-/// Lists the steps of `rule` at the end of `walk`, each with the index of the step of `schedule` that it
-/// replaces. Those that share the most parameter values with that step come last.
-fn list_substitutes<I: Interpreter>(
-    walk: &Walk<I>,
-    catalogs: &Catalogs,
-    schedule: &Schedule,
-    rule: usize,
-) -> Vec<(usize, Reference)> {
-    let Some(state) = walk.path.states.last() else {
-        return Vec::new();
-    };
-    let (interpreter, index) = (walk.interpreter, walk.path.get_length());
-    let notation = interpreter.get_outline().notation;
-    let mut substitutes = Vec::new();
-    let firings = interpreter.fire_declaration(rule, &[], Some(state));
-    for instance in firings.chunk_by(|left, right| left.arguments == right.arguments) {
-        for successor in instance
-            .iter()
-            .filter_map(|it| it.get_successor())
-            .take(MAX_VARIANT_COUNT)
-        {
-            let texts = instance[0]
-                .arguments
-                .iter()
-                .map(|it| it.format_text(notation));
-            let mut reference = catalogs.rules.create_reference(rule, texts);
-            reference.choice = describe_choice(interpreter, successor, instance);
-            substitutes.push((index, reference));
-        }
-    }
-    let expected = &schedule.steps[index].parameters;
-    substitutes.sort_by_key(|(_, it)| {
-        it.parameters
-            .iter()
-            .filter(|(key, value)| expected.get(*key) == Some(value))
-            .count()
-    });
-    substitutes
+/// A depth-first search through the variants of a schedule, in which substitutes take the blocked steps.
+struct VariantSearch<'a, 'w, I: Interpreter> {
+    walk: Walk<'w, I>,
+    catalogs: &'a Catalogs<'a>,
+    schedule: &'a Schedule,
+    options: &'a ReplayOptions<'a>,
+    /// The rule of each step of `schedule`.
+    step_rules: Vec<usize>,
+    /// The rules that may only take steps of `blocked_rule`.
+    named_rules: HashSet<usize>,
+    /// The rule of the first blocked step.
+    blocked_rule: usize,
+    remaining_step_count: usize,
 }
+
+impl<I: Interpreter> VariantSearch<'_, '_, I> {
+    /// Returns whether a variant has the claimed violation, and leaves its path in `self.walk`. The
+    /// error describes a limit. `blocked_index` is that of the first blocked step.
+    fn find_violating_variant(&mut self, blocked_index: usize) -> Result<bool, String> {
+        // The verdict on a lasso depends on its whole path, so equal states cannot be merged.
+        let max_visited_count = match self.schedule.violation {
+            Claim::Lasso { .. } => 0,
+            _ => self.options.state_limit,
+        };
+        self.walk.last_index = Some(self.schedule.steps.len());
+        self.truncate_path(blocked_index);
+        let (mut pending, mut visited) = (self.list_substitutes()?, HashSet::new());
+        while let Some((index, rule, firing)) = pending.pop() {
+            self.truncate_path(index);
+            let mut result = self.walk.apply_firing(rule, firing);
+            while result.is_ok() {
+                let index = self.walk.path.get_length();
+                let key = (index, self.walk.path.states[index].clone());
+                if visited.contains(&key) {
+                    break;
+                }
+                if visited.len() < max_visited_count {
+                    visited.insert(key);
+                }
+                let Some(step) = self.schedule.steps.get(index) else {
+                    result = match self.check_ending() {
+                        Err(Halt::Undecided(limit)) => return Err(limit),
+                        result => result,
+                    };
+                    break;
+                };
+                self.consume_steps(1)?;
+                result = self.walk.run_step(step);
+                // A step is undecided if its rule no longer has its parameters or its choice.
+                if matches!(result, Err(Halt::Blocked(_) | Halt::Undecided(_)))
+                    && self.walk.path.get_length() == index
+                {
+                    pending.extend(self.list_substitutes()?);
+                }
+            }
+            if matches!(result, Err(Halt::Reproduced(_))) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn truncate_path(&mut self, length: usize) {
+        self.walk.path.steps.truncate(length + 1);
+        self.walk.path.states.truncate(length + 1);
+    }
+
+    fn consume_steps(&mut self, step_count: usize) -> Result<(), String> {
+        self.remaining_step_count = (self.remaining_step_count.checked_sub(step_count))
+            .ok_or_else(|| format!("the variants of the schedule exceed {MAX_STEP_COUNT} steps"))?;
+        Ok(())
+    }
+
+    /// Checks the claim at the end of a variant that has all of its steps.
+    fn check_ending(&mut self) -> Result<(), Halt> {
+        let (length, path) = (self.schedule.steps.len(), &self.walk.path);
+        let loop_start = match self.schedule.violation {
+            Claim::Lasso { loop_start, .. } if path.states[loop_start] == path.states[length] => {
+                loop_start
+            }
+            Claim::Lasso { loop_start, .. } => match self.repeat_loop(loop_start)? {
+                Some(loop_start) => loop_start,
+                None => return Ok(()),
+            },
+            Claim::Liveness(_) => self.consume_steps(REGION_STEP_COUNT).map(|()| length)?,
+            _ => length,
+        };
+        check_claim(&mut self.walk, loop_start, self.options).map(drop)
+    }
+
+    /// Repeats the steps of the variant from `loop_start` on. Returns the result of [`close_loop`], or
+    /// `None` if they form no loop.
+    fn repeat_loop(&mut self, loop_start: usize) -> Result<Option<usize>, String> {
+        let notation = self.walk.interpreter.get_outline().notation;
+        let length = self.schedule.steps.len();
+        let create_reference = |index: usize| {
+            let step = &self.walk.path.steps[index + 1];
+            let texts = step.arguments.iter().map(|it| it.format_text(notation));
+            match step.declaration == self.step_rules[index] {
+                true => self.schedule.steps[index].clone(),
+                false => self
+                    .catalogs
+                    .rules
+                    .create_reference(step.declaration, texts),
+            }
+        };
+        let steps = (loop_start..length).map(create_reference).collect_vec();
+        let loop_start = close_loop(&mut self.walk, &steps).ok();
+        self.consume_steps(self.walk.path.get_length() - length)?;
+        Ok(loop_start)
+    }
+
+    /// Lists the firings that may take the next step, each with the index of that step and its rule.
+    /// Those of the rules nearest to the blocked one come last.
+    fn list_substitutes(&mut self) -> Result<Vec<Substitute<I::State>>, String> {
+        let (interpreter, index) = (self.walk.interpreter, self.walk.path.get_length());
+        let (own_rule, state) = (self.step_rules[index], self.walk.path.states.last());
+        // A fix also blocks the steps that depend on the first blocked one. With any rule in place of
+        // those, this would be a search of the whole model.
+        let is_candidate = |rule: &usize| {
+            *rule != own_rule && (own_rule == self.blocked_rule || !self.named_rules.contains(rule))
+        };
+        let substitutes = (0..self.catalogs.rules.declarations.len())
+            .filter(is_candidate)
+            .sorted_by_key(|rule| rule.abs_diff(own_rule))
+            .rev()
+            .flat_map(|rule| {
+                let firings = interpreter.fire_declaration(rule, &[], state);
+                firings.into_iter().map(move |firing| (index, rule, firing))
+            })
+            .filter(|(.., it)| !matches!(it.effect, Effect::Disabled | Effect::Pruned(None)))
+            .collect_vec();
+        self.consume_steps(substitutes.len())?;
+        Ok(substitutes)
+    }
+}
+
+type Substitute<State> = (usize, usize, Firing<State>);

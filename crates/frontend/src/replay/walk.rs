@@ -68,11 +68,17 @@ impl<'a, I: Interpreter> Walk<'a, I> {
             .fire_declaration(index, &selection.indexes, previous);
         firings.retain(|firing| selection.matches_arguments(&firing.arguments));
         let firing = self.choose_firing(firings, reference)?;
-        let declaration = &catalog.declarations[index];
         if self.ambiguity.is_none() && matches!(firing.effect, Effect::Disabled | Effect::Pruned(_))
         {
             self.ambiguity = self.find_moved_step(index, reference);
         }
+        self.apply_firing(index, firing)
+    }
+
+    /// Appends `firing`, of the start state or rule `index`, to the path.
+    pub fn apply_firing(&mut self, index: usize, firing: Firing<I::State>) -> Result<(), Halt> {
+        let catalog = self.catalogs.get_step_catalog(self.path.steps.len());
+        let declaration = &catalog.declarations[index];
         let refuse_step = |cause: &str| {
             let (name, line) = (&declaration.name, declaration.location.line);
             Halt::Blocked(format!("{name:?} (line {line}) {cause}"))
@@ -141,6 +147,8 @@ impl<'a, I: Interpreter> Walk<'a, I> {
     /// disjunct has got a name since the schedule was written, and such a rule is enabled.
     fn find_moved_step(&self, index: usize, reference: &Reference) -> Option<String> {
         let (state, rules) = (self.path.states.last()?, &self.catalogs.rules);
+        // Earlier versions wrote no checksum, so its absence shows no change.
+        reference.nested_checksum.as_ref()?;
         if reference.nested_checksum == rules.compute_nested_checksum(index) {
             return None;
         }

@@ -90,6 +90,8 @@ impl<'a> Pattern<'a> {
                     child.compare_component(child.get_key(), "", value, hint, notation)
                 }))
             }
+            // In TLA+, a record is also a function.
+            (Kind::Array, Value::Record(_)) if notation != Notation::Tla => None,
             (Kind::Array, Value::Record(_) | Value::Map(_) | Value::Sequence(_))
                 if children.clone().count() == value.count_children() =>
             {

@@ -33,6 +33,9 @@ pub fn render_progress(run: &ListedRun, monitor: &Monitor, live: &LiveStatus) ->
         @if let Some(violation) = get_announcement(&status.progress) {
             p.failure { b { "A random walk found a violation: " (violation) } }
         }
+        @if run.summary.states > status.progress.state_count {
+            p { "An earlier search of this run found " (HumanCount(run.summary.states)) " states. These figures are of the current one." }
+        }
         div.columns {
             (render_facts(&list_search_facts(status, history)))
             (render_chart(history.get_samples()))

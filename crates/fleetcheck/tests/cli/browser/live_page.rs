@@ -1,10 +1,9 @@
 //! The live page of a cluster on loopback, through runs and faults.
 
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
 
 use super::{Browser, VIEWPORTS};
-use crate::dashboard::{CLUSTER, start_cluster};
+use crate::dashboard::{CLUSTER, kill_node, start_cluster};
 use crate::support::{COUNTER, LONG_RUNNING, Sandbox, assert_contains, wait_until};
 
 /// Makes the list of ended runs short enough to scroll, scrolls it and the page, and selects the
@@ -17,12 +16,6 @@ const SCROLL_AND_SELECT: &str = "
 const GET_SCROLL_AND_SELECTION: &str = "
     const offsets = [scrollY, document.querySelector('#ended .scroll').scrollTop];
     return [offsets.every((offset) => offset > 0), String(getSelection())];";
-
-fn kill_node(sandbox: &Sandbox, node_id: usize) {
-    let nodes: Value = serde_json::from_str(&sandbox.read_file("cluster/nodes.json")).unwrap();
-    let process_id = Pid::from_raw(nodes[node_id]["pid"].as_i64().unwrap() as i32).unwrap();
-    kill_process(process_id, Signal::KILL).unwrap();
-}
 
 fn assert_ended_runs(browser: &Browser) {
     browser.wait_for_text("#ended #run-2", "cancelled");
@@ -172,4 +165,29 @@ fn lists_and_selection_stay_in_place_and_an_outage_names_its_nodes() {
     assert_contains(&browser.get_text(".active"), "was running");
     browser.run_script("scrollTo(0, 0)", "");
     browser.save_screenshot("live-page-outage.png");
+}
+
+#[test]
+#[ignore = "needs Chromium"]
+fn selected_figure_stays_selected_when_it_changes() {
+    const SELECTOR: &str = ".active [data-fact=time]";
+    let sandbox = Sandbox::new(LONG_RUNNING);
+    let (_launcher, url) = start_cluster(&sandbox, "--workers 1");
+    sandbox.run_command(&format!("submit model.m {CLUSTER}"), 0);
+    let browser = Browser::start();
+    browser.open_url(&url);
+    browser.wait_for_text(".active [data-fact=rate]", "states per second");
+    let select_text = format!(
+        "const element = document.querySelector('{SELECTOR}');
+        const text = document.createTreeWalker(element, NodeFilter.SHOW_TEXT).lastChild();
+        getSelection().setBaseAndExtent(text, 0, text, text.length);
+        return text.data;"
+    );
+    let old_text = browser.run_script(&select_text, "");
+    wait_until(|| browser.run_script("return getSelection().anchorNode.data", "") != old_text);
+    let texts = browser.run_script(
+        "return [String(getSelection()), getSelection().anchorNode.data]",
+        "",
+    );
+    assert_eq!(texts[0], texts[1]);
 }

@@ -6,7 +6,7 @@ Case `log-stalled-leader-disk`, found by an independent, model-run test of the l
 
 **Cause.** Heartbeats bypass the disk, and nothing watched its queue.
 
-**Fix.** A node whose oldest disk task is four failure timeouts old gives up its leadership, and neither answers nor
+**Fix.** A node whose current disk task is four failure timeouts old gives up its leadership, and neither answers nor
 campaigns until the disk resumes.
 
 **Test.** `simulation::availability::a_leader_whose_disk_stalls_is_replaced`.

@@ -12,9 +12,12 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::file::write_file_atomically;
 use self::file::{ClusterFile, FORMAT_VERSION, lock_directory};
+use crate::net::Principal;
+use crate::store::Store;
 use crate::{Generation, NodeId};
 
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
+pub(crate) const LOG_FILE_NAME: &str = "log.redb";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -184,6 +187,25 @@ impl ClusterConfig {
 
     pub fn get_node(&self, id: NodeId) -> Option<&NodeConfig> {
         self.nodes.get(usize::try_from(id).ok()?)
+    }
+
+    /// Returns the name under which the log of node `id` is stored.
+    pub(crate) fn format_log_owner(&self, id: NodeId) -> String {
+        format!("node {id} of cluster {}", self.cluster_id)
+    }
+
+    /// Whether the directory has a credential with which node `id` can run.
+    pub fn has_credential(&self, id: NodeId) -> bool {
+        let directory = self.get_directory();
+        Principal::select_for_node(directory, id)
+            .get_path(directory)
+            .exists()
+    }
+
+    /// Whether `data_directory` holds the log of node `id`.
+    pub fn owns_log(&self, id: NodeId, data_directory: &Path) -> bool {
+        let path = data_directory.join(LOG_FILE_NAME);
+        path.exists() && Store::open(&path, &self.format_log_owner(id)).is_ok()
     }
 
     pub fn count_nodes(&self, role: Role) -> usize {

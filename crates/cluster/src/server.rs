@@ -125,7 +125,7 @@ impl Server {
     /// Answers a client whose cluster file has `generation` and lists `node_count` nodes.
     fn describe_leader(&self, generation: &Generation, node_count: NodeId) -> Response {
         let (own, membership) = (self.member.get_generations(), &self.member.membership);
-        let removed_nodes = membership.list_retired_nodes();
+        let removed_nodes = membership.list_removed_nodes();
         // A truncated cluster file of version 1 forms a smaller cluster with the same generation.
         let last_node = node_count.saturating_sub(1);
         let has_every_node = self

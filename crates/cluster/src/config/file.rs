@@ -155,6 +155,7 @@ pub fn write_file_atomically(path: &Path, content: &[u8]) -> Result<()> {
 }
 
 /// The new file has the mode of `previous`, and its group and owner as far as this user may set them.
+/// Only the owner of the directory may take a file from a user who may then be unable to read it.
 fn replace_file(path: &Path, content: &[u8], previous: Option<&Metadata>) -> Result<()> {
     let directory = path.with_file_name(".");
     let mut file = tempfile::NamedTempFile::new_in(&directory)?;
@@ -163,6 +164,13 @@ fn replace_file(path: &Path, content: &[u8], previous: Option<&Metadata>) -> Res
         file.as_file().set_permissions(previous.permissions())?;
         _ = fchown(&file, None, Some(previous.gid()));
         _ = fchown(&file, Some(previous.uid()), None);
+        let owner = file.as_file().metadata()?.uid();
+        let stays_readable = [0, owner].contains(&previous.uid()) || previous.mode() & 0o004 != 0;
+        ensure!(
+            stays_readable || directory.metadata()?.uid() == owner,
+            "its owner, user {}, could lose access to it",
+            previous.uid()
+        );
     }
     file.as_file().sync_all()?;
     file.persist(path)?;

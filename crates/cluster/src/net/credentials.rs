@@ -50,7 +50,7 @@ impl Principal {
         }
     }
 
-    fn get_path(self, directory: &Path) -> std::path::PathBuf {
+    pub(crate) fn get_path(self, directory: &Path) -> std::path::PathBuf {
         directory.join(format!("{}.pem", self.format_name()))
     }
 

@@ -1,6 +1,5 @@
 //! The thread that performs a node's writes in order, so that no fsync delays a heartbeat.
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +13,13 @@ use crate::store::Store;
 
 type Task = Box<dyn FnOnce(&Store) + Send>;
 
+#[derive(Default)]
+struct Progress {
+    unfinished_count: usize,
+    /// When the first of the unfinished tasks began.
+    started_at: Option<Instant>,
+}
+
 #[derive(Clone)]
 pub struct Disk {
     /// A read does not wait for writes, but does for [`Store::shrink_file`], so none may run on the
@@ -21,8 +27,7 @@ pub struct Disk {
     pub store: Arc<Store>,
     pub(super) history: Arc<HistoryTracker>,
     tasks: mpsc::UnboundedSender<Task>,
-    /// When each unfinished task was queued, in order.
-    queue_times: Arc<Mutex<VecDeque<Instant>>>,
+    progress: Arc<Mutex<Progress>>,
     failure: watch::Sender<Option<String>>,
 }
 
@@ -34,7 +39,7 @@ impl Disk {
             store: Arc::new(store),
             history: Arc::default(),
             tasks,
-            queue_times: Arc::default(),
+            progress: Arc::default(),
             failure: watch::Sender::new(None),
         };
         (disk, receiver)
@@ -64,18 +69,22 @@ impl Disk {
         anyhow::anyhow!("the log has stopped: {message}")
     }
 
-    /// Returns the age of the oldest unfinished task.
-    pub fn get_queue_delay(&self) -> Duration {
-        (self.queue_times.lock().front()).map_or(Duration::ZERO, Instant::elapsed)
+    /// Returns the time for which the current task has been running.
+    pub fn get_task_time(&self) -> Duration {
+        (self.progress.lock().started_at).map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     /// Queues `task` behind all earlier tasks.
     pub fn spawn_task(&self, task: impl FnOnce(&Store) + Send + 'static) -> io::Result<()> {
-        let queue_times = self.queue_times.clone();
-        queue_times.lock().push_back(Instant::now());
+        let shared_progress = self.progress.clone();
+        let mut progress = self.progress.lock();
+        progress.unfinished_count += 1;
+        progress.started_at.get_or_insert_with(Instant::now);
         let result = self.tasks.send(Box::new(move |store| {
             task(store);
-            queue_times.lock().pop_front();
+            let mut progress = shared_progress.lock();
+            progress.unfinished_count -= 1;
+            progress.started_at = (progress.unfinished_count > 0).then(Instant::now);
         }));
         result.map_err(|_| io::Error::other("the thread of the log has stopped"))
     }

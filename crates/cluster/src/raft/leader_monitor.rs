@@ -59,7 +59,7 @@ async fn update_own_leadership(replica: &Replica, metrics: &RaftMetrics<Types>, 
     if (!has_quorum || replica.is_disk_stalled() && !is_only_voter)
         && resigned_vote.lock().replace(metrics.vote) != Some(metrics.vote)
     {
-        let disk_delay = replica.disk.get_queue_delay();
+        let disk_delay = replica.disk.get_task_time();
         match has_quorum {
             true => tracing::warn!(?disk_delay, "stepping down because the disk has stalled"),
             false => tracing::warn!(?quorum_silence, "stepping down without a quorum"),

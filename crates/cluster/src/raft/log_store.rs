@@ -31,10 +31,18 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 /// its JSON.
 type Tail = BTreeMap<u64, (Entry, usize)>;
 
+/// The appends that no disk task has begun to write. They share one transaction.
+#[derive(Default)]
+struct PendingAppends {
+    rows: Vec<(u64, Vec<u8>)>,
+    callbacks: Vec<IOFlushed<Types>>,
+}
+
 #[derive(Clone)]
 pub struct LogStore {
     disk: Disk,
     tail: Arc<Mutex<Tail>>,
+    pending: Arc<Mutex<PendingAppends>>,
 }
 
 impl LogStore {
@@ -42,6 +50,7 @@ impl LogStore {
         Self {
             disk,
             tail: Arc::default(),
+            pending: Arc::default(),
         }
     }
 
@@ -219,14 +228,30 @@ impl RaftLogStorage<Types> for LogStore {
             self.tail.lock().insert(index, (entry, length));
             rows.push((index, row));
         }
-        let tail = self.tail.clone();
-        let committed_length = self.disk.history.get_content().committed_length;
+        // openraft awaits every other write before it appends again, so joining an earlier task keeps the order.
+        let mut pending = self.pending.lock();
+        pending.rows.extend(rows);
+        pending.callbacks.push(callback);
+        if pending.callbacks.len() > 1 {
+            return Ok(());
+        }
+        let (tail, pending, history) = (
+            self.tail.clone(),
+            self.pending.clone(),
+            self.disk.history.clone(),
+        );
         self.disk.spawn_task(move |store| {
+            // Read first, so that it covers no entry after `rows`.
+            let committed_length = history.get_content().committed_length;
+            let PendingAppends { rows, callbacks } = std::mem::take(&mut *pending.lock());
             let result = write_entries(store, &rows, committed_length);
             if let (Ok(()), Some(&(first_index, _))) = (&result, rows.first()) {
                 trim_tail(&mut tail.lock(), first_index);
             }
-            callback.io_completed(result.map_err(io::Error::other));
+            let result = result.map_err(|error| format!("{error:#}"));
+            for callback in callbacks {
+                callback.io_completed(result.clone().map_err(io::Error::other));
+            }
         })
     }
 

@@ -185,7 +185,7 @@ impl LogMember {
 
     /// Waits until more than a third of all nodes hold the applied state, or else says how many do.
     pub async fn wait_for_copies(&self) -> Result<(), String> {
-        copies::wait_for_copies(&self.replica).await
+        copies::wait_for_copies(&self.replica, &self.membership).await
     }
 
     pub fn get_generations(&self) -> Generations {

@@ -28,7 +28,7 @@ use crate::config::{ClusterConfig, NodeConfig};
 use crate::log::{Leader, ProposeError};
 use crate::{Generation, NodeId};
 
-/// A disk whose queue is delayed by this many failure timeouts has stalled.
+/// A disk that completes no task in this many failure timeouts has stalled.
 const DISK_STALL_FACTOR: u32 = 4;
 
 fn create_raft_config(timing: &Timing, node_count: usize) -> Result<openraft::Config> {
@@ -176,7 +176,7 @@ impl Replica {
     }
 
     pub fn is_disk_stalled(&self) -> bool {
-        self.disk.get_queue_delay() > DISK_STALL_FACTOR * self.timing.get_failure_timeout()
+        self.disk.get_task_time() > DISK_STALL_FACTOR * self.timing.get_failure_timeout()
     }
 
     /// Stops the member, so that its log is renamed and replaced by an empty one.

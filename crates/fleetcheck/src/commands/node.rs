@@ -61,17 +61,13 @@ fn create_options(
     config: ClusterConfig,
     arguments: &NodeArguments,
 ) -> Result<NodeOptions> {
-    let node_id = find_node(&config, role, &arguments.node)?;
+    let node_id = find_node(&config, role, arguments)?;
     let address = &config.nodes[node_id as usize].address;
     let listener = match arguments.launcher_pid {
         Some(_) => std::io::stdin().as_fd().try_clone_to_owned()?.into(),
         None => node::bind_listener(arguments.listen.as_ref().unwrap_or(address))?,
     };
-    let data_directory = match &arguments.data_dir {
-        Some(directory) => directory.clone(),
-        None => get_default_data_directory()?
-            .join(format!("cluster-{}/node-{node_id}", config.cluster_id)),
-    };
+    let data_directory = get_data_directory(&config, node_id, arguments)?;
     let resources = &arguments.resources;
     Ok(NodeOptions {
         data_directory,
@@ -86,20 +82,38 @@ fn create_options(
     })
 }
 
-/// Returns the one node with `role` whose index, address or host is `name`.
-fn find_node(config: &ClusterConfig, role: Role, name: &str) -> Result<NodeId> {
+/// Returns the one node with `role` whose index, address or host is `--node`.
+fn find_node(config: &ClusterConfig, role: Role, arguments: &NodeArguments) -> Result<NodeId> {
+    let name = arguments.node.as_str();
     let matches = config.iter_nodes().filter(|(id, node)| {
-        name.parse() == Ok(*id) || node.address == name || node.get_host() == Some(name)
+        node.role == role
+            && (name.parse() == Ok(*id) || node.address == name || node.get_host() == Some(name))
     });
-    let mut ids = matches
-        .filter(|(_, node)| node.role == role)
-        .map(|(id, _)| id);
-    let Some(id) = ids.next() else {
-        bail!("the cluster file has no {role} {name:?}");
-    };
-    ensure!(
-        ids.next().is_none(),
-        "the host {name:?} has several {role}s; pass an index or HOST:PORT"
-    );
-    Ok(id)
+    let mut ids = Vec::from_iter(matches.map(|(id, _)| id));
+    ensure!(!ids.is_empty(), "the cluster file has no {role} {name:?}");
+    // A node records added nodes in its cluster file, which must not prevent its own restart.
+    if ids.len() > 1 {
+        ids.retain(|&id| config.has_credential(id));
+    }
+    if ids.len() > 1 {
+        ids.retain(|&id| {
+            get_data_directory(config, id, arguments).is_ok_and(|path| config.owns_log(id, &path))
+        });
+    }
+    match ids[..] {
+        [id] => Ok(id),
+        _ => bail!("the host {name:?} has several {role}s; pass an index or HOST:PORT"),
+    }
+}
+
+fn get_data_directory(
+    config: &ClusterConfig,
+    node_id: NodeId,
+    arguments: &NodeArguments,
+) -> Result<PathBuf> {
+    Ok(match &arguments.data_dir {
+        Some(directory) => directory.clone(),
+        None => get_default_data_directory()?
+            .join(format!("cluster-{}/node-{node_id}", config.cluster_id)),
+    })
 }

@@ -1,5 +1,6 @@
 //! Restores, second formations, and changes of the nodes that are repeated or missed.
 
+use std::process::Stdio;
 use std::time::Duration;
 
 use fleetcheck_cluster::config::Role;
@@ -8,7 +9,9 @@ use fleetcheck_cluster::net::{BuildCheck, Network, Principal, Service};
 use crate::local_cluster::{CLUSTER, TestCluster};
 use crate::node_changes::copy_cluster_files;
 use crate::replicated_log::{assert_history, copy_log, save_run, wait_for_voters};
-use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
+use crate::support::{
+    COUNTER, ChildGuard, Sandbox, assert_contains, read_after_marker, wait_until,
+};
 
 fn wait_for_log_line(sandbox: &Sandbox, node: usize, text: &str) {
     wait_until(|| (sandbox.read_file(&format!("cluster/node-{node}/node.log"))).contains(text));
@@ -190,4 +193,41 @@ fn a_damaged_log_is_an_internal_error_and_that_of_another_node_is_invalid_usage(
             "cannot use the log",
         );
     }
+}
+
+#[test]
+fn a_removed_node_stays_removed_after_the_cluster_has_formed_again() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    wait_until(|| cluster.create_client().remove_node(3).is_ok());
+    (0..3).for_each(|node| cluster.kill_node(node));
+    (0..3).for_each(|node| std::fs::remove_file(cluster.get_log_path(node)).unwrap());
+    (0..3).for_each(|node| cluster.restart_node(node));
+    let command = format!(
+        "cluster add {} {CLUSTER} --timeout 5m",
+        cluster.get_address(3)
+    );
+    assert_contains(
+        &sandbox.run_command(&command, 2).stderr,
+        "node 3 was removed",
+    );
+}
+
+#[test]
+fn a_host_name_still_selects_its_worker_after_another_is_added_on_that_host() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = TestCluster::start(&sandbox, 1);
+    let (host, _) = cluster.get_address(3).split_once(':').unwrap();
+    let added_node = std::net::TcpListener::bind((host, 0)).unwrap();
+    sandbox.run_command(
+        &format!("cluster add {} {CLUSTER}", added_node.local_addr().unwrap()),
+        0,
+    );
+    cluster.kill_node(3);
+    let mut command = sandbox.create_command(&format!(
+        "worker --node {host} --data-dir cluster/node-3 {CLUSTER}"
+    ));
+    let mut worker = ChildGuard(command.stderr(Stdio::piped()).spawn().unwrap());
+    let line = read_after_marker(worker.0.stderr.take().unwrap(), "started");
+    assert_contains(&line, "node_id=3");
 }

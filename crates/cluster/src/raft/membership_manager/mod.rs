@@ -27,7 +27,7 @@ pub struct MembershipManager {
     replica: Arc<Replica>,
     builds: Arc<BuildCheck>,
     pub(super) retired_nodes: watch::Receiver<BTreeSet<NodeId>>,
-    /// The nodes that the log had removed when this process started.
+    /// The nodes that the log or the cluster file had removed when this process started.
     initially_removed_nodes: BTreeSet<NodeId>,
     /// Held from the validation of a removal until it is applied.
     removal_lock: tokio::sync::Mutex<()>,
@@ -42,6 +42,8 @@ impl MembershipManager {
     ) -> Self {
         // A node leaves the membership only after its retirement is committed.
         let membership = replica.get_membership();
+        // A log that was formed again lacks the earlier retirements.
+        unapplied_retirements.extend(replica.config.read_removed_nodes().unwrap_or_default());
         unapplied_retirements.retain(|node| membership.get_node(node).is_none());
         Self {
             replica,
@@ -53,7 +55,7 @@ impl MembershipManager {
     }
 
     pub fn list_retired_nodes(&self) -> BTreeSet<NodeId> {
-        self.retired_nodes.borrow().clone()
+        &*self.retired_nodes.borrow() | &self.initially_removed_nodes
     }
 
     /// Returns the retired nodes that have left the membership. Until then, the change of the voters
@@ -61,7 +63,7 @@ impl MembershipManager {
     pub fn list_removed_nodes(&self) -> BTreeSet<NodeId> {
         let (mut nodes, membership) = (self.list_retired_nodes(), self.replica.get_membership());
         nodes.retain(|node| membership.get_node(node).is_none());
-        &nodes | &self.initially_removed_nodes
+        nodes
     }
 
     /// Returns the members as the leader sees them.

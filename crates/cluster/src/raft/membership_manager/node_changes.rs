@@ -64,7 +64,7 @@ impl MembershipManager {
     pub async fn remove_node(&self, node: NodeId) -> Result<Generation, RequestError> {
         self.replica.confirm_leadership().await?;
         let lock = self.removal_lock.lock().await;
-        if !self.retired_nodes.borrow().contains(&node) {
+        if !self.list_retired_nodes().contains(&node) {
             self.validate_removal(node)?;
             let result = self
                 .replica
@@ -176,7 +176,7 @@ impl MembershipManager {
 
     /// Describes why the cluster cannot have `node` under `node_id`.
     fn describe_conflict(&self, node_id: NodeId, node: &NodeConfig) -> Option<String> {
-        if self.retired_nodes.borrow().contains(&node_id) {
+        if self.list_retired_nodes().contains(&node_id) {
             return Some(format!("node {node_id} was removed from the cluster"));
         }
         let membership = self.replica.get_membership();

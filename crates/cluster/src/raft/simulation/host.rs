@@ -80,6 +80,8 @@ pub struct Observations {
     pub replaced_nodes: Vec<NodeId>,
     /// The node whose disk completes no task.
     pub stalled_node: Option<NodeId>,
+    /// The time that each disk task of a node takes.
+    pub disk_delays: BTreeMap<NodeId, Duration>,
     pub are_clients_paused: bool,
     /// Every node is polled again and again by a candidate that never starts an election.
     pub has_continuous_polls: bool,
@@ -104,6 +106,10 @@ pub async fn run_host(
         while let Some(task) = tasks.recv().await {
             while faults.borrow().stalled_node == Some(node) {
                 sleep(Duration::from_millis(100)).await;
+            }
+            let delay = faults.borrow().disk_delays.get(&node).copied();
+            if let Some(delay) = delay {
+                sleep(delay).await;
             }
             if fastrand::u8(..8) == 0 {
                 sleep(Duration::from_millis(fastrand::u64(..30))).await;

@@ -6,12 +6,14 @@
 mod availability;
 mod host;
 mod restores;
+mod slow_disks;
 mod stale_reads;
 
 use std::cell::RefCell;
 use std::fs;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -20,6 +22,7 @@ use tempfile::TempDir;
 
 use self::host::{Observations, PORT, run_host};
 use crate::config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, Role, VoterPolicy};
+use crate::raft::LogMember;
 use crate::{Generation, NodeId};
 
 /// Without faults, every member must be current within this time.
@@ -133,6 +136,19 @@ impl World {
         _ = fs::remove_file(&path);
         log.map(|log| fs::write(path, log)).transpose().unwrap();
         self.simulation.bounce(format_host(node));
+    }
+
+    /// Runs `task` on the host of the leader, and returns its result, which it must have within 15 s.
+    fn run_on_leader<T: 'static>(
+        &mut self,
+        task: impl AsyncFnOnce(Arc<LogMember>) -> T + 'static,
+    ) -> T {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        self.observations.borrow_mut().leader_task = Some(Box::new(|leader| {
+            Box::pin(async move { _ = sender.send(task(leader).await) })
+        }));
+        self.advance_time(Duration::from_secs(15));
+        receiver.try_recv().expect("the task has ended")
     }
 
     fn restart_all_nodes(&mut self) {

@@ -1,12 +1,10 @@
 //! Requests to a leader that has been cut off.
 
 use std::cell::RefCell;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fleetcheck_job::RunSpec;
-use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 
 use super::host::Observations;
@@ -58,12 +56,9 @@ async fn wait_for_delayed_end(leader: Arc<LogMember>, faults: &RefCell<Observati
 fn an_isolated_leader_does_not_return_a_run_whose_end_it_applies_late() {
     let mut world = World::with_nodes(3, VoterPolicy::All);
     world.wait_for_recovery();
-    let (faults, (sender, receiver)) = (Rc::clone(&world.observations), std::sync::mpsc::channel());
-    world.observations.borrow_mut().leader_task = Some(Box::new(|leader| {
-        async move { _ = sender.send(wait_for_delayed_end(leader, &faults).await) }.boxed_local()
-    }));
-    world.advance_time(Duration::from_secs(15));
-    let response = receiver.try_recv().unwrap();
+    let faults = world.observations.clone();
+    let response =
+        world.run_on_leader(async move |leader| wait_for_delayed_end(leader, &faults).await);
     assert!(
         matches!(response, Response::NotLeader { .. }),
         "{response:?}"

@@ -28,6 +28,7 @@ use crate::server::Server;
 use crate::store::{ForeignLog, Store};
 use crate::worker::{WorkerContext, WorkerHandle};
 
+const LOG_FILE_NAME: &str = "log.redb";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Connections wait for a log that opens within this time.
@@ -88,7 +89,7 @@ impl ClusterNode {
             })
             .enable_all()
             .build()?;
-        let log_path = options.data_directory.join("log.redb");
+        let log_path = options.data_directory.join(LOG_FILE_NAME);
         let member = runtime.block_on(start_services(options, &log_path, memory_pool))?;
         Ok(Self {
             runtime,
@@ -125,7 +126,10 @@ fn restart_without_log(
     let new_path = log_path.with_extension(format!("outdated-{}.redb", get_unix_time_ms()));
     std::fs::rename(log_path, &new_path)?;
     tracing::warn!(path = %new_path.display(), run_count, "{cause}; renamed it, and restarting");
-    let mut command = Command::new(std::env::current_exe()?);
+    // The path of a binary that was replaced no longer exists.
+    let program = std::env::current_exe().ok().filter(|path| path.exists());
+    let mut command = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()));
+    command.arg0(std::env::args_os().next().unwrap_or_default());
     Err(command.args(std::env::args_os().skip(1)).exec())
 }
 
@@ -137,7 +141,7 @@ async fn start_services(
     let (config, node_id) = (options.config, options.node_id);
     let node = (config.get_node(node_id).cloned())
         .with_context(|| format!("the cluster file has no node {node_id}"))?;
-    let owner = format!("node {node_id} of cluster {}", config.cluster_id);
+    let owner = config.format_log_owner(node_id);
     let principal = Principal::select_for_node(config.get_directory(), node_id);
     let mut network = Network::load(config.get_directory(), principal)?;
     network.builds = Arc::new(BuildCheck::new(options.build_id));

@@ -1,6 +1,6 @@
 //! Restores, second formations, and changes of the nodes that are repeated or missed.
 
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use fleetcheck_cluster::config::Role;
@@ -230,4 +230,29 @@ fn a_host_name_still_selects_its_worker_after_another_is_added_on_that_host() {
     let mut worker = ChildGuard(command.stderr(Stdio::piped()).spawn().unwrap());
     let line = read_after_marker(worker.0.stderr.take().unwrap(), "started");
     assert_contains(&line, "node_id=3");
+}
+
+#[test]
+fn a_node_whose_binary_was_replaced_restarts_after_renaming_its_log() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    cluster.submit_run("");
+    let node = form_without_leader(&mut cluster);
+    cluster.submit_run("");
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let program = directory.path().join("fleetcheck");
+    std::fs::hard_link(env!("CARGO_BIN_EXE_fleetcheck"), &program).unwrap();
+    let role = cluster.nodes[node].role;
+    let arguments = format!("{role} --node {node} --data-dir cluster/node-{node} {CLUSTER}");
+    let mut command = Command::new(&program);
+    command
+        .args(arguments.split(' '))
+        .current_dir(sandbox.get_path(""));
+    let mut process = ChildGuard(command.stderr(Stdio::null()).spawn().unwrap());
+    std::fs::remove_file(program).unwrap();
+    let mut client = cluster.create_client();
+    wait_until(|| {
+        assert_eq!(process.0.try_wait().unwrap(), None);
+        client.get_status().unwrap().members[node].is_current()
+    });
 }

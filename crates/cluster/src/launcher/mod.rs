@@ -143,6 +143,10 @@ impl LocalCluster {
         self.config.count_nodes(Role::Worker)
     }
 
+    pub fn has_lost_worker(&self) -> bool {
+        (self.list_exited_nodes().iter()).any(|node| node.role == Role::Worker)
+    }
+
     fn list_exited_nodes(&self) -> Vec<&LaunchedNode> {
         let indexes = self.processes.list_exited().into_iter();
         indexes

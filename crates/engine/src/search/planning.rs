@@ -31,6 +31,7 @@ const POSTPONEMENT_FACTOR: f64 = 1.15;
 const OVERRUN_FACTOR: u64 = 6;
 const MIN_OVERRUN_MICROS: u64 = 1_000_000;
 /// A closure that has overrun is repeated after a search in level order for this part of its timeout.
+/// After further overruns of the same level, the search gets the whole timeout.
 const SHALLOW_SEARCH_DIVISOR: u32 = 4;
 
 /// The best plan of a member. The greatest proposal wins.
@@ -107,7 +108,7 @@ struct StrategyHistory {
     planned_seconds: Option<f64>,
     screening: Screening,
     has_overrun: bool,
-    /// The level that last overran, and its timeout.
+    /// The level that last overran, and the time of the search before its repetition.
     last_overrun: Option<(u32, Duration)>,
     /// The level count when its sets last ran out of memory.
     shortage_level_count: Option<u32>,
@@ -408,11 +409,11 @@ impl PlanningSchedule {
     /// Returns the time for which a member looks for a violation near the start states before it repeats
     /// `level`. A closure is checked only at its end, which may never come.
     pub fn get_shallow_search_time(&self, ledger: &Ledger, level: u32) -> Option<Duration> {
-        let (overrun_level, timeout) = self.strategy.last_overrun?;
+        let (overrun_level, time) = self.strategy.last_overrun?;
         let is_due = self.strategy.sequence == ledger.strategy.sequence
             && ledger.strategy.order == SearchOrder::Closure
             && overrun_level == level;
-        is_due.then(|| timeout / SHALLOW_SEARCH_DIVISOR)
+        is_due.then_some(time)
     }
 
     /// Accounts for a level that overran, and abandons a plan whose sets keep running out of memory.
@@ -429,7 +430,14 @@ impl PlanningSchedule {
             let timeout = self.get_level_timeout(ledger, problem);
             ledger.elapsed_micros += timeout.unwrap_or_default().as_micros() as u64;
             self.strategy.has_overrun = true;
-            self.strategy.last_overrun = timeout.map(|timeout| (ledger.get_level_count(), timeout));
+            let level = ledger.get_level_count();
+            let is_repeated = self.strategy.last_overrun.is_some_and(|it| it.0 == level);
+            let divisor = if is_repeated {
+                1
+            } else {
+                SHALLOW_SEARCH_DIVISOR
+            };
+            self.strategy.last_overrun = timeout.map(|timeout| (level, timeout / divisor));
         }
         if let Interruption::CountOverflow | Interruption::ShallowViolation = interruption {
             self.has_count_overflow = interruption == Interruption::CountOverflow;

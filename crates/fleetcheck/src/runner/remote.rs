@@ -9,6 +9,7 @@ use fleetcheck_cluster::client::{Client, ClientError, DEFAULT_TIMEOUT};
 use fleetcheck_cluster::launcher::LocalCluster;
 use fleetcheck_cluster::log::{RunHandle, Submission};
 use fleetcheck_job::RunResult;
+use fleetcheck_protocol::status::EventKind;
 
 use super::stop::{StopCondition, StopReason};
 use crate::arguments::load_config;
@@ -124,7 +125,9 @@ impl RunFollower<'_> {
             if status.run.outcome.is_some() {
                 return Ok((Some(status), None));
             }
-            if let Some(reason) = self.find_stop_reason(stop) {
+            if let Some(reason) =
+                (self.find_stop_reason(stop)).or_else(|| self.find_endless_wait(&status))
+            {
                 return Ok((Some(status), Some(reason)));
             }
             handle = status.run.get_handle();
@@ -173,6 +176,24 @@ impl RunFollower<'_> {
         match self {
             Self::Local(cluster) => &mut cluster.client,
             Self::Remote(client, _) => client,
+        }
+    }
+
+    /// Returns why the run waits for a worker of a local cluster, which nobody restarts.
+    fn find_endless_wait(&self, status: &RunStatus) -> Option<String> {
+        let mut events = status.live.events.iter();
+        match (
+            self,
+            &events.rfind(|event| event.run == Some(status.run.id))?.kind,
+        ) {
+            (Self::Local(cluster), EventKind::WorkersAwaited { reason })
+                if cluster.has_lost_worker() =>
+            {
+                Some(format!(
+                    "{reason}; a worker of the local cluster has exited"
+                ))
+            }
+            _ => None,
         }
     }
 

@@ -325,3 +325,20 @@ fn the_threads_that_replay_a_liveness_violation_end_with_it() {
     cluster.wait_for_result(run, 1);
     wait_until(|| count_threads() <= initial_count);
 }
+
+#[test]
+fn a_local_cluster_does_not_wait_for_a_worker_that_has_exited() {
+    let sandbox = Sandbox::new(OUTBOX);
+    sandbox.set_breakpoint("inventory", 0);
+    let options =
+        "--local-cluster 2 --threads 1 --space flat --memory-limit 48MiB --disk-limit 1MiB";
+    let result = std::thread::scope(|scope| {
+        let check = scope.spawn(|| sandbox.check_model(&format!("{options} --deadline 200s"), 3));
+        let hits = sandbox.wait_for_hits(1, || check.is_finished());
+        let worker = rustix::process::Pid::from_raw(*hits.keys().next().unwrap() as i32).unwrap();
+        rustix::process::kill_process(worker, Signal::KILL).unwrap();
+        sandbox.remove_breakpoint();
+        check.join().unwrap()
+    });
+    assert_contains(result["incomplete_reason"].as_str().unwrap(), "has exited");
+}

@@ -113,6 +113,8 @@ pub struct Function {
     pub is_pure: bool,
     /// The indexes of the parameters that are never passed by value.
     pub by_name_parameters: Vec<usize>,
+    /// The indexes of the parameters that may be parts of an action if the call is one.
+    pub action_parameters: Vec<usize>,
 }
 
 /// What all compiled expressions of a specification share.

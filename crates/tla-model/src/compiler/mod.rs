@@ -6,6 +6,7 @@ mod environment;
 pub mod nodes;
 mod operators;
 mod subscripts;
+mod usages;
 
 use fleetcheck_tla::{
     Binder, Bound, Builtin, Diagnostic, Expr, ExprKind, Pattern, Result, Specification, Symbol,
@@ -19,6 +20,7 @@ use dependencies::DependencyTable;
 use environment::{Binding, Context, Entries, Environment};
 use nodes::{create_builtin, create_constant, create_node, finish_node};
 use operators::OperatorTable;
+use usages::UsageTable;
 
 /// Expressions after inlining.
 const MAX_NODE_COUNT: usize = 5_000_000;
@@ -33,6 +35,7 @@ pub struct Compiler<'a> {
     specification: &'a Specification,
     operators: OperatorTable<'a>,
     dependencies: DependencyTable,
+    usages: UsageTable,
     node_count: usize,
     last_step_id: usize,
 }
@@ -62,6 +65,7 @@ impl<'a> Compiler<'a> {
             specification,
             operators: OperatorTable::default(),
             dependencies: DependencyTable::new(&specification.definitions),
+            usages: UsageTable::new(&specification.definitions),
             node_count: 0,
             last_step_id: 0,
         }

@@ -2,12 +2,13 @@
 
 use std::cell::RefCell;
 
-use fleetcheck_tla::{Binder, Bound, DefinitionId, Diagnostic, Expr, ExprKind, Level, Result};
+use fleetcheck_tla::{
+    Binder, Bound, DefinitionId, Diagnostic, Expr, ExprKind, Level, LocalId, Result,
+};
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Compiler;
-use super::dependencies::Dependencies;
 use super::environment::{Binding, Context, DeferredExpressions, Entries, Environment, Operator};
 use super::nodes::{create_cached, create_constant, create_node, finish_node, may_be_infinite};
 use crate::code::{Code, Facts, Function, NodeKind, Register};
@@ -28,6 +29,7 @@ type Signature = (Vec<(usize, usize)>, Vec<ArgumentKind>, Context);
 struct ArgumentKind {
     has_primes: bool,
     is_passed_by_name: bool,
+    is_action: bool,
 }
 
 #[derive(Default)]
@@ -161,9 +163,11 @@ fn is_call_preferred<'a>(
     let ExprKind::Call(definition, arguments) = &expression.kind else {
         return Ok(false);
     };
-    // An operand of `ENABLED` may prime a parameter.
+    let parameters = &compiler.specification.definitions[*definition].parameters;
     if compiler.node_count < INLINING_BUDGET
-        || compiler.dependencies.0[*definition].has_enabled
+        || parameters
+            .iter()
+            .any(|&it| compiler.usages.get_usage(it).is_primed)
         || !compiler.operators.large_definitions.contains(definition)
         || compiler.specification.definitions[*definition].level > Level::State
         || arguments
@@ -267,8 +271,10 @@ fn compile_call<'a>(
         .cloned()
         .partition(|argument| argument.parameters.is_empty());
     operators.insert(0, operator.clone());
-    let dependencies = compiler.dependencies.analyze_operators(&operators);
-    let values = (values.iter()).map(|it| compile_argument(compiler, it, dependencies, context));
+    let parameters = operator.parameters.iter().zip(&arguments);
+    let parameters = parameters.filter(|(_, argument)| argument.parameters.is_empty());
+    let values = (values.iter().zip(parameters))
+        .map(|(value, (&parameter, _))| compile_argument(compiler, value, parameter, context));
     let (values, kinds): (Vec<_>, Vec<_>) = values.collect::<Result<_>>()?;
     let (function, facts) =
         specialize_function(compiler, operators, kinds.clone(), context, |compiler| {
@@ -309,12 +315,12 @@ fn compile_call<'a>(
     ))
 }
 
-/// Compiles an argument of a recursive operator whose body has the dependencies `callee`. The operands
-/// of `ENABLED` and `\cdot` are other steps than the caller's, in which the argument has another value.
+/// Compiles the argument for `parameter` of a called operator. The operands of `ENABLED` and `\cdot` are
+/// other steps than the caller's, in which the argument has another value.
 fn compile_argument<'a>(
     compiler: &mut Compiler<'a>,
     argument: &Operator<'a>,
-    callee: Dependencies,
+    parameter: LocalId,
     context: Context,
 ) -> Result<(Code, ArgumentKind)> {
     let mut code = compiler.compile_expression(argument.body, &argument.environment, context)?;
@@ -323,9 +329,10 @@ fn compile_argument<'a>(
         reads_state,
         ..
     } = code.facts;
+    let usage = compiler.usages.get_usage(parameter);
     let is_passed_by_name = !context.is_primed
-        && (callee.has_enabled && has_primes
-            || callee.has_composition && (has_primes || reads_state));
+        && (usage.is_under_enabled && has_primes
+            || usage.is_under_composition && (has_primes || reads_state));
     if is_passed_by_name {
         // The code shares no deferred value with the caller, and may run under `ENABLED`.
         compiler.last_step_id += 1;
@@ -338,6 +345,7 @@ fn compile_argument<'a>(
         ArgumentKind {
             has_primes,
             is_passed_by_name,
+            is_action: usage.is_action,
         },
     ))
 }
@@ -351,6 +359,7 @@ fn specialize_function<'a>(
     context: Context,
     compile_body: impl FnOnce(&mut Compiler<'a>) -> Result<Code>,
 ) -> Result<(usize, Facts)> {
+    let action_parameters = kinds.iter().positions(|it| it.is_action).collect();
     let by_name_parameters = kinds.iter().positions(|it| it.is_passed_by_name).collect();
     let table = &mut compiler.operators;
     let key = (
@@ -395,6 +404,7 @@ fn specialize_function<'a>(
         body: create_constant(Value::FALSE),
         is_pure: false,
         by_name_parameters: Vec::new(),
+        action_parameters: Vec::new(),
     });
     let body = compile_body(compiler)?;
     let mut facts = body.facts;
@@ -408,6 +418,7 @@ fn specialize_function<'a>(
         body,
         is_pure: facts.is_constant(),
         by_name_parameters,
+        action_parameters,
     };
     Ok((function, facts))
 }

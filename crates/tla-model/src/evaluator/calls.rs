@@ -98,7 +98,10 @@ fn bind_arguments<T>(
         let result = evaluator.attempt_evaluation(|evaluator| {
             require(!function.by_name_parameters.contains(&index))?;
             let value = evaluator.evaluate_lazily(argument)?;
-            if mode == ArgumentMode::Guard && matches!(value, Value::TRUE | Value::FALSE) {
+            if mode == ArgumentMode::Guard
+                && matches!(value, Value::TRUE | Value::FALSE)
+                && function.action_parameters.contains(&index)
+            {
                 test_all_branches(evaluator, argument)?;
             }
             Ok(value)

@@ -123,12 +123,7 @@ pub fn resolve_instance<'a>(
     }
     let mut members = exports.scope.clone();
     (members.entries).retain(|_, (_, visibility)| *visibility == Visibility::Public);
-    separate_overridden_members(
-        resolver,
-        &mut members,
-        instance,
-        exports.scope.has_parameters,
-    );
+    separate_overridden_members(resolver, &mut members, instance, scope);
     let signature = Vec::from_iter(instance.parameters.iter().map(|it| it.arity));
     let target = Target::Instance(parameters.into(), members.into());
     Ok(Binding::new(target, &signature))

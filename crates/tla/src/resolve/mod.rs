@@ -36,7 +36,7 @@ struct Origin {
     /// The number of its leading parameters that are captures.
     capture_count: usize,
     is_unassigned_constant: bool,
-    /// Whether its module has constants or variables.
+    /// Whether the module that defines or copies it has constants or variables.
     has_module_parameters: bool,
     /// For an unnamed instance's copy of a member: that member, and the span of the module's name.
     original: Option<(DefinitionId, Span)>,

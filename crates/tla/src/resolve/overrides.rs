@@ -233,13 +233,14 @@ fn redirect_definition(
 /// Gives an instance its own copy of each member with an overridden name. In TLC, an override of
 /// `Op` affects the references to `Op` within every instance of its module, but not `Instance!Op`,
 /// and an override of `Instance!Op` affects nothing else. `Op <- [Module] ...` affects both.
-/// `has_parameters` tells whether the instantiated module has constants or variables.
+/// `site` is the scope of `instance`.
 pub fn separate_overridden_members(
     resolver: &mut Resolver,
     members: &mut Scope,
     instance: &Instance,
-    has_parameters: bool,
+    site: &Scope,
 ) {
+    let has_parameters = members.has_parameters;
     let mut separated_names = HashSet::new();
     for entry in &resolver.config.overrides {
         let segments = Vec::from_iter(entry.name.text.split('!'));
@@ -247,7 +248,7 @@ pub fn separate_overridden_members(
             if separated_names.insert(segments[start..].to_vec())
                 && let Some(id) = find_member(members, &segments[start..])
             {
-                *id = copy_member(resolver, *id, instance, has_parameters);
+                *id = copy_member(resolver, *id, (instance, site), has_parameters);
             }
         }
     }
@@ -263,20 +264,23 @@ fn find_member<'a>(members: &'a mut Scope, segments: &[&str]) -> Option<&'a mut 
     }
 }
 
-/// Returns the definition that `instance` exports for its member `id`.
+/// Returns the definition that `instance` exports for its member `id`. `has_parameters` tells whether the
+/// instantiated module has constants or variables.
 fn copy_member(
     resolver: &mut Resolver,
     id: DefinitionId,
-    instance: &Instance,
+    (instance, site): (&Instance, &Scope),
     has_parameters: bool,
 ) -> DefinitionId {
     let (mut origin, span) = (resolver.origins[id].clone(), instance.module.span);
+    let is_substituted = has_parameters && origin.has_module_parameters;
     // Such an instance imports the definition itself, like `EXTENDS`.
-    if !origin.has_module_parameters && instance.name.is_none() && !instance.is_local {
+    if !is_substituted && instance.name.is_none() && !instance.is_local {
         return id;
     }
     origin.path.push(span);
-    if has_parameters && origin.has_module_parameters {
+    origin.has_module_parameters = site.has_parameters;
+    if is_substituted {
         origin.substitution_path.push(span);
     }
     origin.original = instance.name.is_none().then_some((id, span));

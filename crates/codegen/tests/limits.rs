@@ -99,6 +99,12 @@ fn the_deepest_recursion_has_room_for_4000_locals_per_call() {
 }
 
 #[test]
+#[should_panic(expected = "Failed")]
+fn known_issue_the_deepest_recursion_has_room_for_larger_frames() {
+    assert_eq!(run_recursion(MAX_CALL_DEPTH, 1, 8000), Outcome::Fired);
+}
+
+#[test]
 fn oversized_frame_is_refused() {
     let program = create_program(
         1,

@@ -8,6 +8,8 @@ use crate::{Codec, Rows, create_mask};
 const PIECE_WIDTH: u32 = 12;
 /// With more tables than this plus one per word, it is faster to decode the states.
 const MAX_TABLE_COUNT: usize = 6;
+/// A table of a piece takes up to 64 KiB, so further words allow no more tables.
+const MAX_COUNTED_WORDS: usize = 128;
 
 /// The term of a state is the product of one tabulated factor per dictionary, and per piece of the
 /// other columns. That needs a checksum in which each bit has its own factor: one without symmetry.
@@ -44,7 +46,9 @@ impl TermTables {
                 Some(_) => 1,
                 None => width.div_ceil(PIECE_WIDTH) as usize,
             });
-        if !(1..=MAX_TABLE_COUNT + codec.get_word_count()).contains(&counts.sum()) {
+        if !(1..=MAX_TABLE_COUNT + codec.get_word_count().min(MAX_COUNTED_WORDS))
+            .contains(&counts.sum())
+        {
             return None;
         }
         let (mut tables, mut max_values) = (Vec::new(), Vec::new());

@@ -35,10 +35,15 @@ static POWERS: LazyLock<[[u64; 256]; 8]> = LazyLock::new(|| {
     })
 });
 
+/// The byte tables of a word take 32 KiB, so a wide state has them only for its first words.
+const MAX_TABULATED_WORD_COUNT: usize = 128;
+
 /// Computes the terms of the states of one model.
 pub struct StateChecksum {
-    /// Per byte of the state, the exponent of each of its values.
+    /// Per byte of the first words, the exponent of each of its values.
     byte_exponents: Vec<[Exponent; 256]>,
+    /// The exponent of each bit of the other words.
+    bit_exponents: Vec<Exponent>,
     /// The fields that hold permuted values. They count only as defined or undefined.
     scalarset_fields: Vec<(Field, Exponent)>,
     /// The fields that have one key per code, unless they lie within a byte: the word, the shift, the
@@ -82,18 +87,23 @@ impl StateChecksum {
             }
             table
         };
+        let tabulated_word_count = word_count.min(MAX_TABULATED_WORD_COUNT);
+        let untabulated_exponents = bit_exponents.split_off(64 * tabulated_word_count);
         let mut byte_exponents = Vec::from_iter(bit_exponents.chunks(8).map(create_table));
         coded_fields.retain(|(word, shift, mask, keys)| {
-            let is_tabulated = mask << (shift % 8) < 256 && keys[0] == [0; 2];
+            if *word >= tabulated_word_count || mask << (shift % 8) >= 256 || keys[0] != [0; 2] {
+                return true;
+            }
             let table = &mut byte_exponents[8 * word + *shift as usize / 8];
-            for (exponent, byte) in table.iter_mut().zip(0..).filter(|_| is_tabulated) {
+            for (exponent, byte) in table.iter_mut().zip(0..) {
                 let key = keys.get((byte >> (shift % 8) & mask) as usize);
                 *exponent = add_exponents(*exponent, key.copied().unwrap_or_default());
             }
-            !is_tabulated
+            false
         });
         Self {
             byte_exponents,
+            bit_exponents: untabulated_exponents,
             scalarset_fields,
             coded_fields,
         }
@@ -115,6 +125,12 @@ impl StateChecksum {
                 for (byte, table) in word.to_le_bytes().into_iter().zip(tables) {
                     exponent = add_exponents(exponent, table[usize::from(byte)]);
                 }
+            }
+        }
+        let other_words = state.iter().skip(MAX_TABULATED_WORD_COUNT);
+        for (&word, exponents) in other_words.zip(self.bit_exponents.as_chunks::<64>().0) {
+            for bit in crate::iterate_bits(word) {
+                exponent = add_exponents(exponent, exponents[bit]);
             }
         }
         for (field, key) in &self.scalarset_fields {

@@ -29,6 +29,19 @@ fn the_liveness_graph_of_wide_states_spills() {
 }
 
 #[test]
+fn the_digest_of_wide_states_needs_little_memory() {
+    let sandbox = Sandbox::new(
+        "var x: 0 .. 3; padding: array [0 .. 7999] of 0 .. 1099511627688;
+         procedure fill_padding(); begin for i := 0 to 7999 do padding[i] := (x + i) * 1000003; end; end;
+         startstate x := 0; fill_padding(); end;
+         rule x := (x + 1) % 4; fill_padding(); end;",
+    );
+    let result = sandbox.check_model("--threads 1 --space flat --memory-limit 192MiB", 0);
+    // Recorded with a table for every byte.
+    assert_eq!(result["state_digest"], "0e350c75d39431250a6a52f440c65e3c");
+}
+
+#[test]
 fn many_start_states_of_one_layer_fit_on_sets() {
     let sandbox = Sandbox::new("");
     let module = r"---- MODULE Ring ----

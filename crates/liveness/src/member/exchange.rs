@@ -16,6 +16,8 @@ use crate::{NodeSpace, Result, create_internal_error};
 
 /// The messages in a batch. A thread buffers one batch per member.
 const BATCH_LENGTH: usize = 1024;
+/// A batch of wide cores ends after this many words instead.
+const BATCH_WORDS: usize = 1 << 15;
 
 /// A message has one number, and perhaps a core and sets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,7 +55,7 @@ impl<Set: Copy + Default> Outbox<Set> {
         batch.numbers.push(number);
         batch.cores.extend_from_slice(core);
         batch.sets.extend_from_slice(sets);
-        match batch.numbers.len() < BATCH_LENGTH {
+        match batch.numbers.len() < BATCH_LENGTH && batch.cores.len() < BATCH_WORDS {
             true => Ok(()),
             false => send_batch(context, round, address, std::mem::take(batch)),
         }

@@ -1,31 +1,29 @@
 //! Rewrites a model in the plain dialect of Rumur. Every line keeps its number.
 
 use std::collections::HashSet;
+use std::ops::Range;
 
 use fleetcheck_model::ir::RECURSION_STACK_BYTES;
 use itertools::Itertools;
 
 use crate::TypedModel;
-use crate::outline::normalize_text;
-use crate::syntax::{ast, parse_items};
+use crate::syntax::{ast, parse_items, tokenize_source};
 use crate::typed::{
     Domain, Expression, ExpressionKind, Quantifier, Span, Statement, StatementKind, VariableKind,
 };
+
+/// A guard copies its bounds, so the text grows exponentially with the depth of guarded bounds.
+const MAX_BOUND_DEPTH: usize = 3;
 
 /// Returns the text of `model` with its constant overrides applied, without fairness and `leadsto`,
 /// and with each `terminal` as a rule that changes nothing. It has the same states.
 pub fn export_model(model: &TypedModel) -> String {
     stacker::grow(RECURSION_STACK_BYTES, || {
-        let mut exporter = Exporter {
-            model,
-            edits: Vec::new(),
-            visited_spans: HashSet::new(),
-            replaced_spans: HashSet::new(),
-            writing_functions: HashSet::new(),
-        };
+        let mut exporter = Exporter::new(model);
         exporter.rewrite_code();
         exporter.rewrite_items(&parse_items(&model.source).expect("the model was parsed before"));
-        exporter.apply_edits()
+        let output = exporter.apply_edits(0..model.source.len());
+        output.split('\n').map(replace_separators).join("\n")
     })
 }
 
@@ -62,9 +60,22 @@ struct Exporter<'m> {
     replaced_spans: HashSet<Span>,
     /// The functions that may write a variable of the state or of their caller.
     writing_functions: HashSet<usize>,
+    /// The number of bounds around the text that is rewritten.
+    bound_depth: usize,
 }
 
-impl Exporter<'_> {
+impl<'m> Exporter<'m> {
+    fn new(model: &'m TypedModel) -> Self {
+        Self {
+            model,
+            edits: Vec::new(),
+            visited_spans: HashSet::new(),
+            replaced_spans: HashSet::new(),
+            writing_functions: HashSet::new(),
+            bound_depth: 0,
+        }
+    }
+
     fn replace_text(&mut self, start: u32, end: u32, text: impl Into<String>) {
         let text = text.into();
         self.edits.push(Edit { start, end, text });
@@ -75,10 +86,10 @@ impl Exporter<'_> {
     }
 
     /// Drops the edits within replaced text, and keeps the line ends of that text.
-    fn apply_edits(mut self) -> String {
+    fn apply_edits(mut self, range: Range<usize>) -> String {
         self.edits.sort_by_key(|edit| edit.start);
         let source = &self.model.source;
-        let (mut output, mut position) = (String::new(), 0);
+        let (mut output, mut position) = (String::new(), range.start);
         for edit in &self.edits {
             let (start, end) = (edit.start as usize, edit.end as usize);
             if start >= position {
@@ -88,8 +99,7 @@ impl Exporter<'_> {
                 position = end;
             }
         }
-        output += &source[position..];
-        output.split('\n').map(replace_separators).join("\n")
+        output + &source[position..range.end]
     }
 
     fn rewrite_items(&mut self, items: &[ast::Item]) {
@@ -250,13 +260,27 @@ impl Exporter<'_> {
     /// Rumur rejects an empty interval, even in code that never runs. Gives one that has a step a
     /// valid bound, and returns the condition under which it is not empty.
     fn guard_interval(&mut self, quantifier: &Quantifier) -> Option<String> {
-        let bounds = get_stepped_bounds(quantifier)?;
+        let bounds =
+            get_stepped_bounds(quantifier).filter(|_| self.bound_depth <= MAX_BOUND_DEPTH)?;
         // The condition would repeat the write, and an expression has no aliases to avoid that.
         if bounds.iter().any(|it| self.has_writing_call(it)) {
             return None;
         }
-        let texts = bounds.map(|bound| format!("({})", format_bound(self.model, bound)));
+        let texts = bounds.map(|bound| format!("({})", self.format_bound(bound)));
         Some(self.guard_bounds(bounds[1], texts))
+    }
+
+    /// Returns the rewritten text of `bound` on one line.
+    fn format_bound(&self, bound: &Expression) -> String {
+        let mut exporter = Self {
+            writing_functions: self.writing_functions.clone(),
+            bound_depth: self.bound_depth + 1,
+            ..Self::new(self.model)
+        };
+        exporter.rewrite_expression(bound);
+        let text = exporter.apply_edits(bound.span.start as usize..bound.span.end as usize);
+        let tokens = tokenize_source(&text).expect("edits replace whole tokens");
+        tokens.iter().map(|token| token.text).join(" ")
     }
 
     fn guard_bounds(&mut self, to: &Expression, [first, last, step]: [String; 3]) -> String {
@@ -280,7 +304,7 @@ impl Exporter<'_> {
         let names = bounds.map(|bound| format!("loop_bound_{}", bound.span.start));
         // With `+ 0`, the alias of a variable holds its value.
         let aliases = (names.iter().zip(bounds))
-            .map(|(name, bound)| format!("{name}: ({}) + 0", format_bound(self.model, bound)))
+            .map(|(name, bound)| format!("{name}: ({}) + 0", self.format_bound(bound)))
             .join("; ");
         self.replace_bound(bounds[0], names[0].clone());
         self.replace_bound(bounds[2], names[2].clone());
@@ -309,32 +333,4 @@ fn get_stepped_bounds(quantifier: &Quantifier) -> Option<[&Expression; 3]> {
 fn has_call(expression: &Expression) -> bool {
     matches!(expression.kind, ExpressionKind::Call { .. })
         || expression.kind.list_operands().into_iter().any(has_call)
-}
-
-/// Returns the text of `bound` on one line, with each `? :` within it in parentheses.
-fn format_bound(model: &TypedModel, bound: &Expression) -> String {
-    let (mut parentheses, mut pending) = (Vec::new(), Vec::from_iter(bound.kind.list_operands()));
-    while let Some(Expression { kind, span, .. }) = pending.pop() {
-        if matches!(kind, ExpressionKind::Conditional(_)) {
-            parentheses.extend([(span.start, "( "), (span.end, ") ")]);
-        }
-        pending.extend(kind.list_operands());
-    }
-    let (mut text, mut start) = (String::new(), bound.span.start);
-    for (end, parenthesis) in parentheses
-        .into_iter()
-        .sorted()
-        .chain([(bound.span.end, "")])
-    {
-        text += &(normalize_text(
-            model,
-            Span {
-                start,
-                end,
-                ..bound.span
-            },
-        ) + parenthesis);
-        start = end;
-    }
-    text.trim_end().to_owned()
 }

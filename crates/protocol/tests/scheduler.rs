@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fleetcheck_protocol::message::{
-    Heartbeat, Hello, LeaderMessage, Outcome, Peer, Role, RunEpoch, WorkerId, WorkerMessage,
+    Heartbeat, Hello, LeaderMessage, Outcome, Peer, Role, RunEpoch, RunMetrics, WorkerId,
+    WorkerMessage,
 };
+use fleetcheck_protocol::status::WorkerMetrics;
 use fleetcheck_protocol::{LogProposal, NodeId, RunId, RunRecord, Scheduler, SchedulerOutput};
 
 const COORDINATOR: NodeId = 100;
@@ -285,4 +287,26 @@ fn a_run_ends_only_after_an_attempt_without_any_other_run() {
         is_alone
     };
     assert!((2..10).any(is_alone));
+}
+
+#[test]
+fn a_worker_does_not_show_the_states_of_a_run_that_it_has_left() {
+    let mut harness = Harness::new(1, 1, 1);
+    let runs = [(0, 900), (1, 7)].map(|(run, owned_state_count)| RunMetrics {
+        run_epoch: RunEpoch { run, epoch: 1 },
+        metrics: WorkerMetrics {
+            owned_state_count,
+            ..WorkerMetrics::default()
+        },
+        waits: Vec::new(),
+    });
+    let heartbeat = Heartbeat {
+        sent_at: harness.now,
+        cpu_time: harness.now,
+        round_trip_time: Duration::ZERO,
+        runs: runs.into(),
+    };
+    harness.send_message(0, WorkerMessage::Heartbeat(heartbeat.into()));
+    let worker = &harness.scheduler.get_status(harness.now, None).workers[0];
+    assert_eq!((worker.runs[0], worker.metrics.owned_state_count), (1, 7));
 }

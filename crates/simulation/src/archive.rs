@@ -185,6 +185,9 @@ impl Archive {
         self.walk_index += 1;
         self.nodes.truncate(self.kept_count);
         self.states.truncate(self.kept_count * self.word_count);
+        // Otherwise every thread would keep the memory of its longest walk.
+        self.states
+            .shrink_to(2 * self.states.len().max(MAX_KEPT_WORDS));
     }
 
     /// Returns a node at or shortly before the newest value of some part, or a rare one.
@@ -237,5 +240,18 @@ impl Archive {
             rules: rules.collect(),
             states: Vec::from_iter(indexes.iter().map(|&index| self.get_state(index).to_vec())),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_end_of_a_long_walk_releases_its_memory() {
+        let mut archive = Archive::new(&Description::default());
+        archive.states.resize(8 * MAX_KEPT_WORDS, 0);
+        archive.end_walk();
+        assert!(archive.states.capacity() <= 2 * MAX_KEPT_WORDS);
     }
 }

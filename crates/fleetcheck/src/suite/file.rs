@@ -72,10 +72,11 @@ pub struct Selection {
 }
 
 /// Reads the suite at `path` and the files that it names, and selects the runs whose name contains
-/// `filter`.
+/// `filter`. If none does, the names of the combinations of sweeps count.
 pub fn select_runs(path: &Path, filter: &str, resources: &ResourceArguments) -> Result<Selection> {
     let entries =
         parse_entries(&read_text_file(path)?).with_context(|| create_suite_error(path))?;
+    let matches_entry = entries.iter().any(|entry| entry.name.contains(filter));
     let directory = path.parent().unwrap_or(Path::new(""));
     let (mut artifact_stems, mut input_paths) = (Vec::new(), vec![path.to_owned()]);
     let mut load_entry = |(entry, number): (&Entry, usize)| {
@@ -89,6 +90,7 @@ pub fn select_runs(path: &Path, filter: &str, resources: &ResourceArguments) -> 
             points => points?,
         };
         let selected = (points.into_iter().zip(1..))
+            .filter(|_| !matches_entry || entry.name.contains(filter))
             .filter(|(point, _)| entry.format_case_name(point).contains(filter))
             .map(|(point, index)| (entry.format_artifact_stem((number, index), &point), point))
             .collect_vec();

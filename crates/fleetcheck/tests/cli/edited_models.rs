@@ -252,3 +252,15 @@ Once == n <= 1";
     sandbox.write_file("schedule.json", schedule);
     assert_eq!(replay_schedule(&sandbox, "Relay.tla"), "not-applicable");
 }
+
+#[test]
+#[should_panic(expected = "not-applicable")]
+fn known_issue_rules_that_exchange_their_steps_among_many_instances_are_not_harmless() {
+    let [rules, exchanged] = [[0, 1], [1, 0]].map(|[first, second]| {
+        let body = "==> begin a := a + 1; end;";
+        let last = first * 11_000;
+        format!(r#"ruleset k: 0..{last} do rule "send" a = {first} {body} end; rule "resend" a = {second} {body}"#)
+    });
+    let sandbox = Sandbox::new(format!("{COUNTERS}{rules} invariant \"few\" a < 2;"));
+    assert_outcomes(&sandbox, "model.m", &[(&rules, &exchanged, "undecided")]);
+}

@@ -102,6 +102,32 @@ fn exported_quantifier_evaluates_a_writing_bound_once() {
     sandbox.check_model("--deadlock off", 0);
 }
 
+/// Asserts that the export of `statement`, in which `exists j := 2 to LAST` is empty, replaces `LAST`.
+fn assert_quantifier_is_guarded(statement: &str) {
+    let sandbox = Sandbox::new(format!(
+        "var x: 0..9; function take(): 0..9; begin x := 0; return 1; end;
+        startstate begin {statement} end; invariant x = 1;"
+    ));
+    let exported = sandbox.run_command("export model.m", 0).stdout;
+    let guard_count = exported.matches("exists j := 2 to (").count();
+    assert_eq!(guard_count, exported.matches("exists").count(), "unguarded");
+    sandbox.write_file("model.m", exported);
+    sandbox.check_model("--deadlock off", 0);
+}
+
+#[test]
+fn exported_quantifier_within_a_bound_is_guarded() {
+    assert_quantifier_is_guarded(
+        "for i := 0 to (exists j := 2 to 1 by 1 do true end ? 2 : 1) by 1 do x := i; end;",
+    );
+}
+
+#[test]
+#[should_panic(expected = "unguarded")]
+fn known_issue_exported_quantifier_with_a_writing_bound_is_guarded() {
+    assert_quantifier_is_guarded("x := exists j := 2 to take() by 1 do true end ? 2 : 1;");
+}
+
 /// The expected lines are TLC's.
 #[test]
 fn printed_level_is_that_of_the_state() {
@@ -117,7 +143,7 @@ Step == Next /\ PrintT(<<x, TLCGet("level")>>)"#;
 /// Known issue: a `terminal` that fails does not hold, but the guard that replaces it may not fail.
 #[test]
 #[should_panic(expected = "undefined")]
-fn exported_terminal_may_read_an_undefined_value() {
+fn known_issue_exported_terminal_may_read_an_undefined_value() {
     let sandbox = Sandbox::new(
         "var owner: 0..1; startstate begin end; rule begin owner := 1; end; terminal owner = 1;",
     );

@@ -86,3 +86,11 @@ fn output_cannot_replace_the_model_of_an_unselected_run() {
     sandbox.run_command("suite suite.toml --filter counter --junit other.m", 2);
     assert_eq!(sandbox.read_file("other.m"), COUNTER);
 }
+
+#[test]
+fn filter_that_matches_a_name_ignores_the_values_of_sweeps() {
+    let keys = "verdict = 'verified'\nsweep = { LIMIT = [2, 6] }\n\
+        [[run]]\nname = 'K6'\nmodel = 'model.m'\nverdict = 'verified'";
+    let output = create_suite(COUNTER, keys).run_command("suite suite.toml --filter 6", 0);
+    assert_contains(&output.stdout, "1 passed");
+}

@@ -7,7 +7,7 @@ use super::claim::Class;
 use super::context::Context;
 use super::queue::list_queue;
 use super::run::{ActiveRun, Runs};
-use crate::status::{Event, LiveStatus, RunStatus, WorkerState, WorkerStatus};
+use crate::status::{Event, LiveStatus, RunStatus, WorkerMetrics, WorkerState, WorkerStatus};
 use crate::{NodeId, RunId};
 
 pub fn describe_run(run: &ActiveRun, now: Duration) -> RunStatus {
@@ -41,6 +41,7 @@ pub fn create_status(
     }
     let workers = context.registry.entries.values().filter_map(|entry| {
         let peer = &entry.hello.peer;
+        let first_run = (worker_runs.get(&peer.id.node)).and_then(|ids| runs.get(ids.first()?));
         let runs = worker_runs.remove(&peer.id.node);
         let state = match runs {
             None if selected.is_some() => return None,
@@ -62,7 +63,13 @@ pub fn create_status(
             runs: runs.unwrap_or_default(),
             thread_count: entry.hello.thread_count,
             memory_limit: entry.hello.memory_limit,
-            metrics: metrics.cloned().unwrap_or_default(),
+            metrics: WorkerMetrics {
+                // The last heartbeat may be about a run that the worker has left.
+                owned_state_count: first_run
+                    .map_or(metrics, |run| run.member_metrics.get(&peer.id.node))
+                    .map_or(0, |it| it.owned_state_count),
+                ..metrics.cloned().unwrap_or_default()
+            },
         })
     });
     let events = (context.events.iter())

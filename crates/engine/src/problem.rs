@@ -56,6 +56,8 @@ pub struct SetModelFactory {
     pub min_state_count: u128,
     /// The creation does not begin with a smaller budget, since it would probably not end.
     pub min_budget: Duration,
+    /// A trial needs this much free memory, for what it allocates before it can be cancelled.
+    pub min_free_bytes: u64,
 }
 
 /// What to search. Identical on every member.

@@ -16,6 +16,8 @@ const MIN_SAMPLED_STATE_COUNT: u128 = 20_000;
 const MIN_UNSAMPLED_STATE_COUNT: u128 = 100_000;
 /// The latter layout needs a long pilot, and its rules many versions.
 const MIN_UNSAMPLED_BUDGET_MILLIS: u64 = 650;
+/// The prediction of unsampled values cannot be interrupted.
+const MIN_UNSAMPLED_FREE_BYTES: u64 = 32 << 20;
 /// If sets overflow with at least this many states, the next search moves to them at once. Otherwise
 /// it first finds this multiple of their states.
 const LARGE_STATE_COUNT: u128 = 1 << 20;
@@ -48,6 +50,10 @@ impl Job {
             min_budget: match self.compiled.set_layout {
                 SetLayout::Sampled => Duration::ZERO,
                 _ => Duration::from_millis(MIN_UNSAMPLED_BUDGET_MILLIS),
+            },
+            min_free_bytes: match self.compiled.set_layout {
+                SetLayout::Sampled => 0,
+                _ => MIN_UNSAMPLED_FREE_BYTES,
             },
             min_state_count: match (adjustments.set_state_count, self.compiled.set_layout) {
                 (Some(LARGE_STATE_COUNT..), _) => 0,

@@ -25,8 +25,6 @@ const FREE_BYTES_PER_THREAD: u64 = 64 << 20;
 const FIXED_BYTES: u64 = 8 << 20;
 /// With less free memory, the search must not grow during a screening.
 const MIN_BACKGROUND_FREE_BYTES: u64 = 512 << 20;
-/// A preparation can allocate about this much before a cancellation takes effect.
-const MIN_PREPARATION_FREE_BYTES: u64 = 32 << 20;
 /// A screening takes one in this many of a member's threads.
 const SCREENING_THREAD_DIVISOR: usize = 8;
 /// The only thread of a search waits this long for its screening. That costs no processor time, and a
@@ -119,10 +117,10 @@ impl MemberPlanner {
         if (compiled.problem.set_model.as_ref()).is_some_and(|it| budget < it.min_budget) {
             return Ok(false);
         }
-        if compiled.problem.set_model.is_some() && preparation.get_outcome().is_none() {
-            if !preparation.has_started()
-                && self.budget.get_free_bytes() < MIN_PREPARATION_FREE_BYTES
-            {
+        if let Some(factory) = &compiled.problem.set_model
+            && preparation.get_outcome().is_none()
+        {
+            if !preparation.has_started() && self.budget.get_free_bytes() < factory.min_free_bytes {
                 return Ok(false);
             }
             (self.budget.lease).attach_optional_work(&preparation.get_cancellation_flag());

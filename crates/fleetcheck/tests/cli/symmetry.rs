@@ -94,3 +94,43 @@ fn a_run_that_stops_in_its_search_without_symmetry_reports_orbits() {
         assert_eq!(result[field], expected[field], "{field}");
     }
 }
+
+/// The last level has 60 million states in 3,003 orbits.
+#[test]
+fn both_spaces_select_the_same_orbit_among_many_states() {
+    for property in ["invariant", "liveness"] {
+        let sandbox = Sandbox::new(format!(
+            "type Process: scalarset(10);
+            var values: array [Process] of 0 .. 6; count: 0 .. 10; sum: 0 .. 60;
+            startstate begin clear values; count := 0; sum := 0; end;
+            ruleset p: Process; value: 1 .. 6 do
+              rule values[p] = 0 ==> begin values[p] := value; count := count + 1; sum := sum + value; end;
+            end;
+            {property} count < 10 | sum < 14;"
+        ));
+        let [flat, sets] = ["flat", "sets"].map(|space| {
+            sandbox.check_model(&format!("--deadlock off --threads 2 --space {space}"), 1)
+        });
+        assert_eq!(flat["violation"], sets["violation"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "symmetry changes the verdict")]
+fn known_issue_orbits_of_large_rows_are_counted_on_sets() {
+    let sandbox = Sandbox::new(
+        "type Process: scalarset(2);
+        var logs: array [Process] of array [0 .. 39] of boolean; lengths: array [Process] of 0 .. 40;
+        startstate begin clear logs; clear lengths; end;
+        ruleset p: Process; value: boolean do
+          rule lengths[p] < 40 ==> begin logs[p][lengths[p]] := value; lengths[p] := lengths[p] + 1; end;
+        end;",
+    );
+    let options = "--space sets --deadlock off --threads 1 --memory-limit 128MiB";
+    sandbox.check_model(&format!("{options} --symmetry off"), 0);
+    let mut command = sandbox.create_command(&format!("check model.m {options} --deadline 20s"));
+    assert!(
+        command.output().unwrap().status.success(),
+        "symmetry changes the verdict"
+    );
+}

@@ -172,7 +172,12 @@ pub fn visit_level<S: NodeSpace>(
             let (node, context) = (visitor.node, &mut visitor.worker.context);
             visited.store(node, space.unite_sets(context, visited.load(node), set)?);
             let others = visitor.exclude_target(set, &search.target, &search.steps)?;
-            let targets = visitor.remove_subset(set, others)?;
+            let mut targets = visitor.remove_subset(set, others)?;
+            // The targets of a level are whole orbits, unlike the predecessors of one state.
+            if search.is_symmetric && !is_empty(targets) {
+                let core = visitor.view.get_core(node)?;
+                targets = space.select_sorted_states(&mut visitor.worker.context, core, targets)?;
+            }
             report_least_state(visitor, targets, search)
         })
     })?;

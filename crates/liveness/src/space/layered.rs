@@ -86,6 +86,15 @@ impl NodeSpace for LayeredNodes {
         Ok(context.count_states(set)?)
     }
 
+    fn select_sorted_states(
+        &self,
+        context: &mut SetContext,
+        core: &[u64],
+        set: SetId,
+    ) -> Result<SetId> {
+        Ok(context.select_sorted_states(core, set)?)
+    }
+
     fn find_least_state(
         &self,
         context: &mut SetContext,

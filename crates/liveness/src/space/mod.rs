@@ -61,6 +61,16 @@ pub trait NodeSpace: Send + Sync {
         right: Self::Set,
     ) -> Result<Self::Set>;
     fn count_states(&self, context: &mut Self::Context, set: Self::Set) -> Result<u128>;
+    /// See [`fleetcheck_sets::SetContext::select_sorted_states`].
+    fn select_sorted_states(
+        &self,
+        _: &mut Self::Context,
+        _core: &[u64],
+        set: Self::Set,
+    ) -> Result<Self::Set> {
+        Ok(set)
+    }
+
     /// Merges the least state of the non-empty `set` into `least`: with `is_symmetric`, a representative.
     fn find_least_state(
         &self,

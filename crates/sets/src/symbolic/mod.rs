@@ -72,6 +72,8 @@ pub enum Predicate {
     /// A learned rule or property has not been evaluated on a state like this one.
     /// The index selects one of the groups into which that condition is divided.
     Unknown(usize),
+    /// The rows of some scalarset are not sorted. That never holds in all states of an orbit.
+    RowsUnsorted,
 }
 
 /// The rules and properties of a model, in the form that operations on sets need.
@@ -92,6 +94,7 @@ pub struct SymbolicModel {
     cycle_classes: OnceLock<CycleClasses>,
     /// The classes of the symmetry group, the identity first.
     pub(crate) classes: Vec<ConjugacyClass>,
+    row_inversions: Vec<TermId>,
     pub(crate) checksum: Arc<StateChecksum>,
     /// If the model is learned.
     pub(crate) version: Option<Version>,
@@ -120,6 +123,9 @@ impl SymbolicModel {
             terminals: translator.translate_conditions(&program.terminals)?,
             predicates: translator.translate_conditions(&program.predicates)?,
             classes: symmetry::list_classes(&terms, &slices, scalarsets)?,
+            row_inversions: scalarsets.map_or(Vec::new(), |layout| {
+                symmetry::list_row_inversions(&terms, &slices, layout)
+            }),
             fields: slices.fields.clone(),
             word_count: program.layout.get_word_count(),
             cover_count: program.covers.len(),
@@ -204,6 +210,7 @@ impl SymbolicModel {
                     .chain(is_expanded.then_some(Predicate::RuleFailed));
                 parts.flat_map(|part| self.list_disjuncts(part)).collect()
             }
+            Predicate::RowsUnsorted => self.row_inversions.clone(),
             Predicate::AnyInvariantViolated => self.invariants.concat(),
             Predicate::InvariantViolated(index)
             | Predicate::Property(PropertyKind::Invariant, index) => self.invariants[index].clone(),

@@ -3,6 +3,8 @@
 //! The number of orbits is the mean, over the permutations, of the states that each one fixes.
 //! Conjugate permutations fix equally many, so one of each class is enough.
 
+use std::collections::BTreeMap;
+
 use fleetcheck_model::ScalarsetLayout;
 use fleetcheck_model::ir::Operator;
 use itertools::Itertools;
@@ -15,6 +17,8 @@ use crate::term::{TermId, Terms};
 const MAX_CLASS_COUNT: usize = 1024;
 /// The number of classes of a larger scalarset exceeds `MAX_CLASS_COUNT`.
 const MAX_SCALARSET_SIZE: usize = 22;
+/// Bounds the depth of the terms that compare two rows.
+const MAX_COMPARED_FIELD_COUNT: usize = 16;
 
 pub struct ConjugacyClass {
     /// The number of permutations in the class.
@@ -115,4 +119,36 @@ fn create_fixed_condition(
         terms.create_binary(Operator::Equal, read_field(target), image)
     });
     conjoin_all(terms, equalities)
+}
+
+/// Lists, for each two adjacent values of a scalarset, the condition that the first has the greater row.
+/// A *row* is the fields that only this value indexes and that hold no scalarset. Sorting the rows is
+/// a permutation, so every orbit has a state in which no condition holds.
+pub fn list_row_inversions(
+    terms: &Terms,
+    slices: &Slices,
+    layout: &ScalarsetLayout,
+) -> Vec<TermId> {
+    let mut rows = BTreeMap::<_, Vec<_>>::new();
+    for (field, coordinates) in layout.field_coordinates.iter().enumerate() {
+        if let ([index], None) = (&coordinates[..], layout.field_scalarsets[field])
+            && index.value > 0
+        {
+            (rows.entry((index.scalarset, index.value)).or_default())
+                .push([field - index.stride, field]);
+        }
+    }
+    let compare_fields = |rest, fields: &[usize; 2]| {
+        let [first, second] = fields.map(|field| slices.read_field(terms, field));
+        let is_equal = terms.create_binary(Operator::Equal, first, second);
+        terms.create_select(
+            is_equal,
+            rest,
+            terms.create_binary(Operator::Less, second, first),
+        )
+    };
+    let compare_rows = |pairs: &Vec<_>| {
+        (pairs.iter().take(MAX_COMPARED_FIELD_COUNT).rev()).fold(TermId::FALSE, compare_fields)
+    };
+    rows.values().map(compare_rows).collect()
 }

@@ -75,7 +75,7 @@ impl LayeredSpace {
     pub(super) fn record_violation(
         &self,
         context: &mut Context,
-        (core, violations): (&[u64], SetId),
+        (core, mut violations): (&[u64], SetId),
         visit: Visit,
         findings: &mut Findings,
     ) -> RoundResult {
@@ -86,6 +86,10 @@ impl LayeredSpace {
         let canonicalizer =
             (self.compiled.canonicalizer.as_deref()).filter(|_| self.order == SearchOrder::Levels);
         if canonicalizer.is_some() {
+            violations = context.sets.select_sorted_states(core, violations)?;
+            if violations.is_empty() {
+                return Ok(());
+            }
             (findings.fallback).add_states(context.sets.count_states(violations)?);
         }
         let classes = self.list_violation_classes(visit);
@@ -111,11 +115,11 @@ impl LayeredSpace {
                 keep_least(&mut findings.fallback.least, Some((key, violation.clone())));
                 keep_least(&mut findings.violation, Some(violation));
             }
-            // A level holds whole orbits, so a lesser representative is in some other entry itself.
             let least = findings.violation.as_ref();
             let key = (priority, rank, &state);
             if findings.fallback.is_required()
-                || least.is_some_and(|least| (least.priority, least.rank, &least.state) <= key)
+                || canonicalizer.is_none()
+                    && least.is_some_and(|least| (least.priority, least.rank, &least.state) <= key)
             {
                 return Ok(());
             }

@@ -158,6 +158,7 @@ fn create_empty_model(
         predicates: Vec::new(),
         cover_conditions: Vec::new(),
         cover_count: 0,
+        row_inversions: Vec::new(),
         fairness_rules: Vec::new(),
         cycle_classes: OnceLock::new(),
         classes: vec![ConjugacyClass {

@@ -310,3 +310,25 @@ fn a_worker_does_not_show_the_states_of_a_run_that_it_has_left() {
     let worker = &harness.scheduler.get_status(harness.now, None).workers[0];
     assert_eq!((worker.runs[0], worker.metrics.owned_state_count), (1, 7));
 }
+
+#[test]
+fn a_run_is_repeated_if_most_workers_but_a_third_of_the_nodes_have_full_disks() {
+    let mut harness = Harness::new(3, 3, 1);
+    (harness.scheduler).set_nodes((0..3).collect(), (COORDINATOR..COORDINATOR + 3).collect());
+    (0..2).for_each(|node| harness.send_message(node, WorkerMessage::FreeDiskSpace(10)));
+    harness.exhaust_member(1, 1);
+    harness.assert_members(1, &[2]);
+}
+
+#[test]
+fn a_run_that_exhausts_a_coordinator_is_repeated_on_the_workers() {
+    let mut harness = Harness::new(1, 0, 0);
+    harness.advance_seconds(60);
+    harness.connect_node(COORDINATOR);
+    harness.connect_node(0);
+    (harness.scheduler).handle_log_change(harness.now, vec![create_record(1)], &[]);
+    harness.advance_seconds(1);
+    harness.assert_members(1, &[0, COORDINATOR]);
+    harness.exhaust_member(1, COORDINATOR);
+    harness.assert_members(1, &[0]);
+}

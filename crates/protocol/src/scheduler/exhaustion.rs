@@ -25,7 +25,7 @@ pub struct Exhaustion {
     pub has_lost_member: bool,
     /// The smallest epoch since the run last lost its files. States that were placed then may not have moved.
     min_member_count: Option<usize>,
-    /// The workers that the attempt avoids, because they have little free disk space.
+    /// The nodes that the attempt avoids: those with little free disk space, and coordinators beside a worker.
     excluded_nodes: BTreeSet<NodeId>,
     disturbed_count: u32,
     wait: Option<Wait>,
@@ -92,8 +92,12 @@ impl Exhaustion {
         let is_disturbed = claim.has_shared_worker
             || !had_every_worker && self.disturbed_count <= MAX_DISTURBED_COUNT + 1;
         if !has_lost_member && !is_disturbed {
-            let full_nodes = context.registry.list_full_disks(&usable_nodes);
-            if full_nodes.contains(&reporter) {
+            let max_fault_count = (context.workers.len() + context.coordinators.len()) / 3;
+            let full_nodes = (context.registry).list_full_disks(&usable_nodes, max_fault_count);
+            let coordinators = &usable_nodes & &context.coordinators;
+            if !coordinators.is_empty() && coordinators != usable_nodes {
+                self.excluded_nodes.extend(coordinators);
+            } else if full_nodes.contains(&reporter) {
                 self.excluded_nodes.extend(full_nodes);
             } else if context.has_missing_workers() {
                 self.wait = Some(Wait {

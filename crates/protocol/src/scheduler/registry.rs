@@ -103,13 +103,17 @@ impl WorkerRegistry {
         entry.memory_bytes as f64 / entry.hello.memory_limit.max(1) as f64
     }
 
-    /// Returns those of `nodes` that have under half of their median free disk space.
-    pub fn list_full_disks(&self, nodes: &BTreeSet<NodeId>) -> Vec<NodeId> {
+    /// Returns those of `nodes` that have under half of their median free disk space, or of a higher
+    /// quantile if `max_fault_count` full disks would include the median.
+    pub fn list_full_disks(&self, nodes: &BTreeSet<NodeId>, max_fault_count: usize) -> Vec<NodeId> {
         let get_disk = |&node: &NodeId| Some((self.entries.get(&node)?.free_disk_bytes?, node));
         let mut disks = Vec::from_iter(nodes.iter().filter_map(get_disk));
         disks.sort_unstable();
-        let median_bytes = disks.get(disks.len() / 2).map_or(0, |disk| disk.0);
-        let full_disks = disks.iter().take_while(|disk| disk.0 < median_bytes / 2);
+        let reference = disks
+            .get(max_fault_count.max(disks.len() / 2))
+            .or(disks.last());
+        let reference_bytes = reference.map_or(0, |disk| disk.0);
+        let full_disks = disks.iter().take_while(|disk| disk.0 < reference_bytes / 2);
         full_disks.map(|disk| disk.1).collect()
     }
 

@@ -20,7 +20,7 @@ use crate::log::{
 };
 use crate::net::{Stream, split_into_frames};
 use crate::raft::LogMember;
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Scheduler, compute_max_queue_length};
 use crate::{Generation, NodeId, RunId};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -153,10 +153,18 @@ impl Server {
                 "the disks of the nodes {nodes:?} are nearly full; free space there, or delete old runs"
             )));
         }
-        let command = Command::create_submit(Submission {
-            submitted_at_ms: get_unix_time_ms(),
-            ..Submission::clone(&submission)
-        });
+        let memory_limit = self.scheduler.get_min_memory_limit();
+        let command = Command::Submit {
+            max_queue_length: compute_max_queue_length(
+                &self.get_state(),
+                memory_limit,
+                &submission,
+            ),
+            submission: Arc::new(Submission {
+                submitted_at_ms: get_unix_time_ms(),
+                ..Submission::clone(&submission)
+            }),
+        };
         let id = self.member.propose_command(command).await?;
         let state = self.get_state();
         let handle = (self.member)

@@ -90,7 +90,10 @@ pub enum Rejection {
     },
     #[error("the key {0:?} belongs to a run with another model or other options")]
     KeyConflict(String),
-    #[error("the queue is full; it holds at most {MAX_QUEUE_LENGTH} runs and {MAX_QUEUE_MIB} MiB")]
+    #[error(
+        "the queue is full; it holds at most {MAX_QUEUE_LENGTH} runs and {MAX_QUEUE_MIB} MiB of models, or a \
+         sixteenth of the least --memory-limit of a worker"
+    )]
     QueueFull,
     #[error("only a run that has ended can be deleted")]
     UnfinishedRun,

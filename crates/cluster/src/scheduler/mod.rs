@@ -1,5 +1,6 @@
 //! Drives the scheduler state machine while this node is the leader.
 
+mod admission;
 mod records;
 mod roles;
 mod term;
@@ -11,6 +12,7 @@ use fleetcheck_protocol::status::LiveStatus;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
+pub(crate) use self::admission::compute_max_queue_length;
 pub(crate) use self::roles::{can_lose_every_worker, list_nodes_by_role};
 use self::term::Term;
 use crate::RunId;
@@ -51,6 +53,12 @@ impl Scheduler {
     pub fn get_status(&self, run: Option<RunId>) -> LiveStatus {
         let term = self.terms.borrow().clone();
         term.map(|term| term.get_status(run)).unwrap_or_default()
+    }
+
+    /// Returns the least memory limit of the workers that have connected in this term.
+    pub fn get_min_memory_limit(&self) -> Option<u64> {
+        let term = self.terms.borrow().clone()?;
+        term.get_min_memory_limit()
     }
 }
 

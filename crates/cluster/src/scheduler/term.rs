@@ -81,6 +81,10 @@ impl Term {
         self.handle_input(|state, now| state.machine.get_status(now, run))
     }
 
+    pub fn get_min_memory_limit(&self) -> Option<u64> {
+        self.state.lock().machine.get_min_memory_limit()
+    }
+
     /// Closes the sessions, and refuses new ones.
     pub fn end_term(&self) {
         let mut state = self.state.lock();

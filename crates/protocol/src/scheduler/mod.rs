@@ -86,6 +86,12 @@ impl Scheduler {
         status
     }
 
+    pub fn get_min_memory_limit(&self) -> Option<u64> {
+        let entries = (self.context.workers.iter())
+            .filter_map(|node| self.context.registry.entries.get(node));
+        entries.map(|entry| entry.hello.memory_limit).min()
+    }
+
     /// Without a quorum, a leader starts no epoch: it may be the one that is partitioned.
     pub fn set_quorum(&mut self, now: Duration, has_quorum: bool) {
         (self.context.has_quorum, self.context.quorum_changed_at) = (has_quorum, now);

@@ -160,6 +160,9 @@ pub enum EngineError {
     /// The run is incomplete; the message names the resource.
     #[error("{0}")]
     Exhausted(String),
+    /// The run is incomplete whatever its resources are, as when a count exceeds 128 bits.
+    #[error("{0}")]
+    LimitReached(String),
     /// A broken invariant, such as a ledger that does not balance. Never a verdict.
     #[error("internal error: {0}")]
     Internal(String),

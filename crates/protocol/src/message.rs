@@ -176,6 +176,7 @@ pub enum Outcome {
 impl From<EngineError> for Outcome {
     fn from(error: EngineError) -> Self {
         match error {
+            EngineError::LimitReached(message) => Self::Incomplete(message),
             EngineError::Exhausted(message) => Self::Exhausted(message),
             EngineError::Internal(message) => Self::Internal(message),
             EngineError::Aborted | EngineError::Compile(_) => Self::Internal(error.to_string()),

@@ -167,7 +167,7 @@ impl Ledger {
             self.elapsed_micros += report.load.max_busy_micros;
         }
         if (self.total.count).max(self.convert_weight(self.state_weight)) == u128::MAX {
-            return Err(EngineError::Exhausted(
+            return Err(EngineError::LimitReached(
                 "the state count exceeds 2^128 - 2".into(),
             ));
         }
@@ -194,7 +194,7 @@ impl Ledger {
         let weights = [ledger.state_weight, ledger.statistics.sum_rule_weights()];
         if (weights.map(|weight| ledger.convert_weight(weight))).contains(&u128::MAX) {
             let message = "the count of states or transitions exceeds 2^128 - 2";
-            return Err(EngineError::Exhausted(message.into()));
+            return Err(EngineError::LimitReached(message.into()));
         }
         ensure!(
             (ledger.state_weight).is_multiple_of(ledger.weight_divisor.max(1)),

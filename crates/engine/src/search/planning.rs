@@ -129,8 +129,8 @@ pub struct PlanningSchedule {
     needs_plan: bool,
     /// The learned rules have outgrown their limits, so the run stays flat.
     pub has_large_trees: bool,
-    /// A closure had too many states to count, so level order does not mean that a violation exists.
-    pub has_count_overflow: bool,
+    /// A search in closure order has met a violation, whose schedule is being sought.
+    pub has_seen_violation: bool,
     lacks_key: bool,
     key_thread_count: Option<f64>,
     /// The screening or planning round that is due or running.
@@ -440,7 +440,7 @@ impl PlanningSchedule {
             self.strategy.last_overrun = timeout.map(|timeout| (level, timeout / divisor));
         }
         if let Interruption::CountOverflow | Interruption::ShallowViolation = interruption {
-            self.has_count_overflow = interruption == Interruption::CountOverflow;
+            self.has_seen_violation |= interruption == Interruption::ShallowViolation;
             *ledger = ledger.create_successor(ledger.strategy.plan.clone(), SearchOrder::Levels);
             return Ok(());
         }

@@ -5,7 +5,7 @@ use super::cost::describe_execution;
 use super::forecast::estimate_remaining_entries;
 use super::step::Step;
 use crate::space::CompiledProblem;
-use crate::{Coverage, Progress, Reduction, SearchOrder};
+use crate::{Coverage, Progress, SearchOrder};
 
 /// Whether every state has been expanded and audited, and none violates a safety property.
 fn is_safety_complete(search: &Search) -> bool {
@@ -21,18 +21,12 @@ fn has_statistics(search: &Search) -> bool {
     search.ledger.strategy.plan.is_none() || is_safety_complete(search)
 }
 
-fn has_counterexample(search: &Search, compiled: &CompiledProblem) -> bool {
-    let (problem, strategy) = (&compiled.problem, &search.ledger.strategy);
-    // Only a violation or a count overflow makes the layered space leave closure order.
-    let has_restarted = matches!(problem.reduction, Reduction::Closure)
-        && strategy.plan.is_some()
-        && strategy.order != problem.order
-        && !search.planning.has_count_overflow;
+fn has_counterexample(search: &Search) -> bool {
     let is_concluding = match &search.step {
         Step::Finished(summary) => summary.counterexample.is_some(),
         step => matches!(step, Step::FindPredecessor { .. }),
     };
-    has_restarted || is_concluding || search.ledger.violation.is_some()
+    search.planning.has_seen_violation || is_concluding || search.ledger.violation.is_some()
 }
 
 /// Returns the figures of the whole search. Those of one member are left at 0.
@@ -53,7 +47,7 @@ pub fn describe_progress(search: &Search, compiled: &CompiledProblem) -> Progres
             _ => false,
         },
         is_safety_complete,
-        has_counterexample: has_counterexample(search, compiled),
+        has_counterexample: has_counterexample(search),
         has_symmetry: compiled.problem.symmetry.is_some(),
         execution: Some(describe_execution(search, compiled).into()),
         has_levels,

@@ -13,7 +13,7 @@ use super::stealing::ChunkQueue;
 use super::threads::ThreadState;
 use super::wire;
 use crate::Tally;
-use crate::error::{RoundResult, ensure};
+use crate::error::{Interruption, RoundResult, ensure};
 use crate::search::ledger::Level;
 use crate::search::report::LevelReport;
 use crate::search::step::LevelStep;
@@ -223,6 +223,9 @@ pub fn explore_level<S: StateSpace>(
     for shard in &shards.owned {
         let history = &shard.states.lock().history;
         let mut tally = history.get_total_below(level + 1)?;
+        if tally.count == u128::MAX {
+            return Err(Interruption::CountOverflow.into());
+        }
         tally -= history.get_total_below(level)?;
         inserted.tally += tally;
         match &replay {

@@ -219,3 +219,16 @@ fn a_count_overflow_in_a_closure_hides_no_violation() {
     );
     assert_ne!(result["has_unconfirmed_violation"], true);
 }
+
+#[test]
+fn a_count_overflow_waits_for_no_missing_worker() {
+    let sandbox = Sandbox::new(MANY_FLAGS);
+    let cluster = crate::local_cluster::TestCluster::start(&sandbox, 2);
+    cluster.kill_node(cluster.workers[1]);
+    let result = cluster.run_command(&format!("check model.m {SET_OPTIONS} --deadline 200s"), 3);
+    assert_contains(
+        result["incomplete_reason"].as_str().unwrap(),
+        "exceeds 2^128",
+    );
+    assert_ne!(result["has_unconfirmed_violation"], true);
+}

@@ -12,14 +12,14 @@ use crate::level_rules::check_levels;
 use crate::levels::{assign_level, assign_levels};
 use crate::modules::{ModuleFinder, ModuleSet};
 use crate::pluscal::check_translations;
-use crate::resolve::{Formulas, resolve_modules};
+use crate::resolve::{Formulas, is_recursive, resolve_modules};
 use crate::rewrite::{find_alias, inline_aliases};
 use crate::search_values::{
     assign_level_variable, check_constants, check_postconditions, declare_level,
 };
 use crate::source::is_builtin_source;
 use crate::syntax::ast::Name;
-use crate::{Diagnostic, ErrorKind, Result, SourceFile, Span, Specification};
+use crate::{Diagnostic, ErrorKind, Level, Result, SourceFile, Span, Specification};
 
 /// A diagnostic with its file name, position and source line.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -211,6 +211,16 @@ fn simplify_definitions(specification: &mut Specification, formulas: &mut Formul
         }
     }
     assign_levels(definitions);
+    // A tuple of variables that is only declared `RECURSIVE` can be the operand of `UNCHANGED`.
+    for id in 0..definitions.len() {
+        let definition = &definitions[id];
+        if definition.is_recursive
+            && definition.parameters.is_empty()
+            && definition.level == Level::State
+        {
+            definitions[id].is_recursive = is_recursive(definitions, id);
+        }
+    }
     for assumption in assumptions {
         inline_aliases(&mut assumption.formula, &aliases);
         assign_level(&mut assumption.formula, definitions);

@@ -176,3 +176,79 @@ Next == \E self \in {1} : work(self)
         }
     }
 }
+
+#[test]
+fn instances_of_a_module_without_parameters_share_its_definitions() {
+    let sandbox = create_sandbox(
+        "VARIABLE n\nTop == INSTANCE Layer24\nInit == n = 0\nNext == n' = n /\\ Top!Can(n' = 1)",
+        "INIT Init NEXT Next",
+    );
+    sandbox.write_file(
+        "Layer0.tla",
+        "---- MODULE Layer0 ----\nCan(A) == ENABLED A\n====",
+    );
+    for (lower, upper) in (0..=24).tuple_windows() {
+        let body = format!(
+            "Left == INSTANCE Layer{lower}\nRight == INSTANCE Layer{lower}\nCan(A) == Left!Can(A)"
+        );
+        sandbox.write_file(
+            &format!("Layer{upper}.tla"),
+            format!("---- MODULE Layer{upper} ----\n{body}\n===="),
+        );
+    }
+    sandbox.run_command("check Main.tla", 0);
+}
+
+#[test]
+#[should_panic(expected = "two orbits have the same digest")]
+fn known_issue_the_digest_distinguishes_all_orbits_of_a_large_group() {
+    let body = r"CONSTANTS Nodes, IsEqual
+VARIABLES next, peer
+Init == /\ next \in {p \in Permutations(Nodes) : \A n \in Nodes : n \notin {p[p[n]], p[p[p[n]]]}}
+        /\ peer = IF IsEqual THEN next ELSE [n \in Nodes |-> next[next[n]]]
+Next == UNCHANGED <<next, peer>>
+Symmetry == Permutations(Nodes)";
+    let sandbox = create_sandbox(
+        body,
+        "INIT Init NEXT Next SYMMETRY Symmetry CONSTANT Nodes = {a, b, c, d, e, f}",
+    );
+    let digests = ["TRUE", "FALSE"].map(|value| {
+        let arguments = format!("check Main.tla --const IsEqual={value} --json");
+        sandbox.run_command(&arguments, 0).parse_json()["state_digest"].to_string()
+    });
+    assert_ne!(digests[0], digests[1], "two orbits have the same digest");
+}
+
+#[test]
+#[should_panic(expected = "the argument ignores the mapping")]
+fn known_issue_an_argument_from_outside_an_instance_keeps_its_mapping_under_enabled() {
+    let body = "VARIABLE n\nG == INSTANCE Gate WITH count <- 0\nInit == n = 0\nNext == n' = n\nInv == G!Can(G!Increment)";
+    let sandbox = create_sandbox(body, "INIT Init NEXT Next INVARIANT Inv");
+    sandbox.write_file("Gate.tla", "---- MODULE Gate ----\nEXTENDS Naturals\nVARIABLE count\nIncrement == count' = count + 1\nCan(A) == ENABLED A\n====");
+    let output = sandbox.create_command("check Main.tla").output().unwrap();
+    assert_eq!(
+        output.status.code(),
+        Some(1),
+        "the argument ignores the mapping"
+    );
+}
+
+#[test]
+#[should_panic(expected = "no warning")]
+fn known_issue_reordered_statements_of_an_algorithm_give_a_warning() {
+    let body = r"(* --algorithm Main { variables a = 0, b = 0; { loop: while (TRUE) { b := a; a := 1 } } } *)
+\* BEGIN TRANSLATION
+VARIABLES a, b
+Init == a = 0 /\ b = 0
+Next == a' = 1 /\ b' = a'
+\* END TRANSLATION";
+    let output =
+        create_sandbox(body, "INIT Init NEXT Next").run_command("check Main.tla --json", 0);
+    assert!(output.parse_json()["warnings"][0].is_string(), "no warning");
+}
+
+#[test]
+#[should_panic(expected = "expected `)`")]
+fn known_issue_a_junction_may_precede_its_arguments() {
+    create_sandbox(r"ASSUME \lor(FALSE, TRUE)", "").run_command("check Main.tla", 0);
+}

@@ -209,11 +209,12 @@ fn resolve_let_units<'a>(
                 let local =
                     early_local.unwrap_or_else(|| resolver.bind_local(scope, name, &signature));
                 let is_self = |it: &Expr| matches!(it.kind, ExprKind::Local(id, _) if id == local);
+                let has_locals = body.contains_node(&|it| matches!(it.kind, ExprKind::Local(..)));
                 let definition = Definition {
                     name: name.clone(),
                     span: definition.span,
                     parameters,
-                    is_recursive: declared.is_some()
+                    is_recursive: (declared.is_some() && has_locals)
                         || (definition.is_function && body.contains_node(&is_self)),
                     body,
                     level: Level::Constant,

@@ -9,7 +9,7 @@ use super::overrides::separate_overridden_members;
 use super::references::{apply_binding, resolve_argument};
 use super::scope::{Binding, Captures, Scope, Target, Visibility};
 use crate::specification::ModuleInstance;
-use crate::syntax::ast::{Instance, Name};
+use crate::syntax::ast::{Instance, Module, Name};
 use crate::{Builtin, Diagnostic, Expr, ExprKind, Result, Span};
 
 /// The context in which a module and those that it extends are resolved.
@@ -25,6 +25,10 @@ pub struct Instantiation<'a> {
 }
 
 impl<'a> Instantiation<'a> {
+    pub fn is_instance_of(&self, module: &Module) -> bool {
+        (self.site.as_ref()).is_some_and(|(instance, _)| instance.module.text == module.name.text)
+    }
+
     /// Returns what stands for the constant of `arity`, or the variable, `name`. Returns `None` in
     /// the root module.
     pub fn substitute_parameter(

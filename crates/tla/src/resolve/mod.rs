@@ -14,6 +14,7 @@ use std::rc::Rc;
 use indexmap::IndexSet;
 
 use self::instances::Instantiation;
+pub(crate) use self::overrides::is_recursive;
 use self::scope::{Binding, Captures, Scope, Target};
 use crate::config::Config;
 use crate::limits::EXPANSION_LIMIT;
@@ -55,8 +56,9 @@ pub(crate) struct Resolver<'a> {
     copied_node_count: usize,
     /// The label of each labelled expression.
     labels: HashMap<Span, String>,
-    /// The modules without constants, variables and `ENABLED`, which all instances share.
-    shared_modules: HashMap<Span, Rc<modules::Exports<'a>>>,
+    /// The modules without constants and variables, by the span of their name and the instance whose
+    /// variables their `ENABLED` ranges over.
+    shared_modules: HashMap<(Span, Option<usize>), Rc<modules::Exports<'a>>>,
     /// One instance of each module, by name.
     module_scopes: HashMap<&'a str, Rc<modules::Exports<'a>>>,
 }

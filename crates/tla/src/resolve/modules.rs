@@ -48,7 +48,21 @@ pub fn import_file_module<'a>(
 ) -> Result<Rc<Exports<'a>>> {
     let module = &parsed.syntax;
     let key = module.name.span;
-    if let Some(exports) = (resolver.shared_modules.get(&key)).or(instantiation.modules.get(&key)) {
+    let (module_set, is_shared) = (resolver.module_set, !has_parameters(resolver, module));
+    let mut shared_instantiation = Instantiation::default();
+    if is_shared && module_set.uses_enabled(parsed) {
+        shared_instantiation.number = match instantiation.number {
+            // That instance has no variables of its own.
+            Some(number) if instantiation.is_instance_of(module) => {
+                resolver.specification.instances[number].parent
+            }
+            number => number,
+        };
+    }
+    let shared_key = (key, shared_instantiation.number);
+    if let Some(exports) =
+        (resolver.shared_modules.get(&shared_key)).or(instantiation.modules.get(&key))
+    {
         return Ok(exports.clone());
     }
     let mut scope = Scope::default();
@@ -56,13 +70,10 @@ pub fn import_file_module<'a>(
     if parsed.is_builtin {
         scope.import_natives();
     }
-    let module_set = resolver.module_set;
     let is_override = module_set.is_in_override(key);
     if !is_override && let Some(parsed) = module_set.overrides.get(module.name.text.as_str()) {
         replacements = Some(import_file_module(resolver, instantiation, parsed)?);
     }
-    let is_shared = !has_parameters(resolver, module) && !module_set.uses_enabled(parsed);
-    let mut shared_instantiation = Instantiation::default();
     let context = match is_shared {
         true => &mut shared_instantiation,
         false => &mut *instantiation,
@@ -74,7 +85,7 @@ pub fn import_file_module<'a>(
         (resolver.module_scopes).insert(&module.name.text, exports.clone());
     }
     match is_shared {
-        true => resolver.shared_modules.insert(key, exports.clone()),
+        true => resolver.shared_modules.insert(shared_key, exports.clone()),
         false => instantiation.modules.insert(key, exports.clone()),
     };
     Ok(exports)

@@ -150,7 +150,7 @@ fn warn_of_unaffected_members(
 }
 
 /// Whether definition `id` calls itself, which an override can cause without `RECURSIVE`.
-fn is_recursive(definitions: &[Definition], id: DefinitionId) -> bool {
+pub fn is_recursive(definitions: &[Definition], id: DefinitionId) -> bool {
     let (mut pending, mut callees) = (vec![&definitions[id].body], HashSet::new());
     while let Some(node) = pending.pop() {
         if let ExprKind::Call(callee, _) = node.kind

@@ -15,7 +15,7 @@ use crate::error::describe_error;
 use crate::search::Search;
 use crate::search::step::Step;
 use crate::space::CompiledProblem;
-use crate::{EngineError, Participant};
+use crate::{EngineError, Participant, Problem, RandomPlans};
 
 /// The name of the last step of this process, and how many steps in a row had it.
 static LAST_STEP: Mutex<(String, u32)> = Mutex::new((String::new(), 0));
@@ -49,6 +49,27 @@ pub fn extend_time_slice(participant: &dyn Participant) -> bool {
         let path = directory.join(format!("time-slices/{:?}", std::thread::current().id()));
         std::fs::write(path, format!("{} {has_violation}", progress.state_count)).is_ok()
     })
+}
+
+/// Returns whether the file `endless-walks` exists, which removes the timeout of the walks after a search.
+pub fn has_endless_walks() -> bool {
+    get_breakpoint_directory().is_some_and(|directory| directory.join("endless-walks").exists())
+}
+
+/// If the file `plan.json` exists, makes `problem` move to that plan after its first level.
+pub fn apply_fixed_plan(mut problem: Problem) -> Problem {
+    let text = get_breakpoint_directory()
+        .and_then(|directory| std::fs::read_to_string(directory.join("plan.json")).ok());
+    if let Some(text) = text {
+        problem.hooks.fixed_plan =
+            Some(serde_json::from_str(&text).expect("plan.json holds a plan"));
+        problem.hooks.random_plans = Some(RandomPlans {
+            seed: 0,
+            level_count: 1,
+            plan_count: 1,
+        });
+    }
+    problem
 }
 
 pub fn wait_at_breakpoint(search: &Search, compiled: &CompiledProblem) -> Result<(), EngineError> {

@@ -41,6 +41,8 @@ pub struct Engine {
 impl Engine {
     /// A checkpoint in `resources.directory` with the same identity is loaded in the first round.
     pub fn new(problem: Problem, mut resources: Resources) -> Result<Self, EngineError> {
+        #[cfg(feature = "planted-faults")]
+        let problem = crate::breakpoint::apply_fixed_plan(problem);
         if resources.memory_lease.is_some() {
             let max_thread_count = (resources.memory_limit / MIN_THREAD_BYTES) as usize;
             resources.thread_count = resources.thread_count.min(max_thread_count);

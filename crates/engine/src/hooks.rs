@@ -1,6 +1,7 @@
 //! Switches for tests. Without the feature `planted-faults`, none can be set.
 
 use fleetcheck_liveness::PlantedFault;
+use fleetcheck_sets::Plan;
 
 /// A behaviour that only a test asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +44,9 @@ pub struct TestHooks {
     pub enabled: Vec<Hook>,
     #[cfg(feature = "planted-faults")]
     pub random_plans: Option<RandomPlans>,
+    /// Replaces each of the random plans.
+    #[cfg(feature = "planted-faults")]
+    pub fixed_plan: Option<Plan>,
     /// The bytes that sets may use, whatever the memory limit is.
     #[cfg(feature = "planted-faults")]
     pub set_memory_limit: Option<u64>,
@@ -59,6 +63,10 @@ impl TestHooks {
 
     pub(crate) fn get_random_plans(&self) -> Option<RandomPlans> {
         self.random_plans
+    }
+
+    pub(crate) fn get_fixed_plan(&self) -> Option<Plan> {
+        self.fixed_plan.clone()
     }
 
     pub(crate) fn get_set_memory_limit(&self) -> Option<u64> {
@@ -84,6 +92,10 @@ impl TestHooks {
         None
     }
 
+    pub(crate) fn get_fixed_plan(&self) -> Option<Plan> {
+        None
+    }
+
     pub(crate) fn get_set_memory_limit(&self) -> Option<u64> {
         None
     }
@@ -98,7 +110,13 @@ impl TestHooks {
 }
 
 #[cfg(feature = "planted-faults")]
-pub use crate::breakpoint::extend_time_slice;
+pub use crate::breakpoint::{extend_time_slice, has_endless_walks};
+
+/// Returns whether a test removes the timeout of the walks after a search.
+#[cfg(not(feature = "planted-faults"))]
+pub fn has_endless_walks() -> bool {
+    false
+}
 
 /// Returns whether a test keeps the time slice of `_participant` from ending.
 #[cfg(not(feature = "planted-faults"))]

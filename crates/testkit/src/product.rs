@@ -43,6 +43,7 @@ pub fn draw_hooks(random: &mut fastrand::Rng) -> TestHooks {
         spill_threshold: None,
         enabled: Vec::from_iter(hooks.into_iter().filter(|_| random.u8(..8) == 0)),
         set_memory_limit: None,
+        fixed_plan: None,
         random_plans: Some(RandomPlans {
             seed: random.u64(..),
             level_count: random.u32(..6).saturating_sub(3),

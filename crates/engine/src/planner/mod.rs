@@ -214,9 +214,11 @@ impl MemberPlanner {
             if let Some(plans) = compiled.problem.hooks.get_random_plans() {
                 let seed = plans.seed ^ u64::from(member) << 32 ^ u64::from(sequence);
                 let seed = fastrand::Rng::with_seed(seed).u64(..);
+                let plan = (compiled.problem.hooks.get_fixed_plan())
+                    .unwrap_or_else(|| Plan::create_random(&model, seed));
                 return Ok(Some(Proposal {
                     score: seed,
-                    plan: encode_plan(&Plan::create_random(&model, seed)),
+                    plan: encode_plan(&plan),
                     ..Proposal::default()
                 }));
             }

@@ -49,8 +49,6 @@ fn copy_files(source: &Cluster, target: &Cluster, pattern: &str, member_shift: u
 fn create_plain_problem() -> Problem {
     let tuning = Tuning {
         stealing: Some(false),
-        // A member that is descheduled would lose shards, which changes what a recovery reads.
-        ignore_speeds: true,
         checkpoint_interval_ms: Some(u64::MAX),
         ..Tuning::default()
     };
@@ -166,6 +164,8 @@ fn the_sender_log_replaces_the_expansion_of_surviving_levels() {
     for no_sender_log in [false, true] {
         let mut problem = create_spilling_problem();
         problem.tuning.no_sender_log = no_sender_log;
+        // A descheduled member would lose shards, whose earlier levels are not in the log of their new owner.
+        problem.tuning.ignore_speeds = true;
         let mut cluster = Cluster::new(&problem, 3);
         cluster.run_levels(SAVED_LEVEL_COUNT);
         cluster.remove_member(2);

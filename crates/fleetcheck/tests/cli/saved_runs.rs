@@ -6,7 +6,7 @@ use std::process::Stdio;
 use fleetcheck_cluster::launcher::LaunchedNode;
 use serde_json::json;
 
-use crate::support::{COUNTER, OUTBOX, Output, SMALL, Sandbox, assert_contains, wait_until};
+use crate::support::{COUNTER, OUTBOX, Output, SMALL, Sandbox, assert_contains};
 
 const EVERY_LEVEL: &str = "--tuning checkpoint_interval_ms=0";
 
@@ -130,18 +130,16 @@ fn interrupt_and_resume(
     let command = format!("check {arguments} --json --skip-liveness");
     let expected = Sandbox::new(OUTBOX).run_command(&command, 0).parse_json();
     let sandbox = Sandbox::new(OUTBOX);
+    if !arguments.contains("--search levels") {
+        // In closure order the number of rounds depends on the plan, which the planner selects by timing.
+        sandbox.write_file("plan.json", include_str!("../fixtures/outbox-plan.json"));
+    }
     let segments = sandbox.get_path("data/segments");
     let read_nodes = || {
         let run_directory = segments.read_dir().unwrap().next().unwrap().unwrap().path();
         std::fs::read_to_string(run_directory.join("nodes.json")).ok()
     };
-    let assert_expected_result = |output: Output| {
-        assert_eq!(output.exit_code, 0, "{output:?}");
-        for field in ["states", "level_counts", "state_digest"] {
-            assert_eq!(output.parse_json()[field], expected[field], "{field}");
-        }
-    };
-    // Returns the process and the level at which its members wait, unless the check ends first.
+    // Returns the process, and the level at which its members wait.
     let start_check = |step: &str, min_level: u32| {
         sandbox.set_breakpoint(step, min_level);
         let mut command = sandbox.create_command(&command);
@@ -150,29 +148,11 @@ fn interrupt_and_resume(
             .stderr(Stdio::piped())
             .spawn())
         .unwrap();
-        let mut has_ended = || child.try_wait().unwrap().is_some();
-        let is_hit = |it: std::fs::DirEntry| it.file_name().to_string_lossy().starts_with("hit-");
-        wait_until(|| {
-            has_ended() || (sandbox.get_path("").read_dir().unwrap().flatten()).any(is_hit)
-        });
-        if has_ended() {
-            assert_expected_result(child.wait_with_output().unwrap().into());
-            std::fs::remove_dir_all(sandbox.get_path("data")).unwrap();
-            return None;
-        }
-        let hits = sandbox.wait_for_hits(member_count, has_ended);
-        Some((child, hits.into_values().min().unwrap()))
+        let hits = sandbox.wait_for_hits(member_count, || child.try_wait().unwrap().is_some());
+        (child, hits.into_values().min().unwrap())
     };
 
-    // In closure order the number of rounds depends on the plan, and the plan depends on timing.
-    let attempt_count = if arguments.contains("--search levels") {
-        1
-    } else {
-        20
-    };
-    let (child, interrupted_level) = (0..attempt_count)
-        .find_map(|_| start_check(&format!("{space}/exploring"), level))
-        .unwrap_or_else(|| panic!("{command}: every run ended before level {level} of {space}"));
+    let (child, interrupted_level) = start_check(&format!("{space}/exploring"), level);
     let process_id = rustix::process::Pid::from_child(&child);
     rustix::process::kill_process(process_id, rustix::process::Signal::INT).unwrap();
     let output = Output::from(child.wait_with_output().unwrap());
@@ -183,10 +163,9 @@ fn interrupt_and_resume(
     let interrupted_nodes = read_nodes();
 
     let child = if arguments.contains("--local-cluster") && !arguments.contains(EVERY_LEVEL) {
-        start_check("inventory", 0).expect("the run resumes").0
+        start_check("inventory", 0).0
     } else {
-        let (child, resumed_level) =
-            start_check(&format!("{space}/rebuilding"), 0).expect("the run resumes");
+        let (child, resumed_level) = start_check(&format!("{space}/rebuilding"), 0);
         assert!(
             resumed_level + 2 >= interrupted_level,
             "{command}: resumed at {resumed_level}"
@@ -196,7 +175,10 @@ fn interrupt_and_resume(
     let resumed_nodes = read_nodes();
     sandbox.remove_breakpoint();
     let output = Output::from(child.wait_with_output().unwrap());
-    assert_expected_result(output);
+    assert_eq!(output.exit_code, 0, "{output:?}");
+    for field in ["states", "level_counts", "state_digest"] {
+        assert_eq!(output.parse_json()[field], expected[field], "{field}");
+    }
     assert_eq!(count_entries(&segments), 0);
     [interrupted_nodes, resumed_nodes]
 }

@@ -265,9 +265,6 @@ fn assert_step_keeps_memory_limit(expression: &str) {
     sandbox.write_file("Wide.tla", &module);
     sandbox.write_file("Wide.cfg", "INIT Init NEXT Next");
     let cluster = TestCluster::start(&sandbox, 1);
-    let read_bytes = |label| read_status_bytes(cluster.nodes[cluster.workers[0]].pid, label);
-    // The peak includes the pages of files, also if the kernel has reclaimed them since.
-    let mut max_file_bytes = read_bytes("RssFile:");
     for limit_mib in [96, 128, 192, 256] {
         let run = cluster.submit_model(&format!("Wide.tla --memory-limit {limit_mib}MiB"));
         let result = cluster.wait_for_result(run, 3);
@@ -275,8 +272,8 @@ fn assert_step_keeps_memory_limit(expression: &str) {
             result["incomplete_reason"].as_str().unwrap(),
             "out of memory",
         );
-        max_file_bytes = max_file_bytes.max(read_bytes("RssFile:"));
-        let peak_bytes = read_bytes("VmHWM:") - max_file_bytes;
+        let read_bytes = |label| read_status_bytes(cluster.nodes[cluster.workers[0]].pid, label);
+        let peak_bytes = read_bytes("VmHWM:") - read_bytes("RssFile:");
         assert!(peak_bytes < limit_mib << 20, "peak_bytes is {peak_bytes}");
     }
     assert_eq!(cluster.run_command("check model.m", 0)["states"], 4);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use fleetcheck_engine::{MemoryLease, Participant, Resources, Summary};
-use fleetcheck_job::{Execution, Job, JobError};
+use fleetcheck_job::{Execution, Job, JobError, RunResult};
 use fleetcheck_protocol::message::{Outcome, encode_message};
 use fleetcheck_protocol::{Backend, RunId, Search};
 
@@ -107,14 +107,63 @@ impl Search for EngineSearch {
     fn encode_result(&self, summary: Summary) -> Result<Vec<u8>, Outcome> {
         let result =
             (self.execution.finish(summary)).map_err(|error| convert_error(error, &self.memory))?;
-        let bytes = encode_message(&remove_long_trace(result));
-        if bytes.len() > MAX_RESULT_BYTES {
-            return Err(Outcome::Incomplete(format!(
-                "the search found a violation whose result takes {} bytes, but the log accepts at \
-                 most {MAX_RESULT_BYTES}; check the model on one machine",
-                bytes.len()
-            )));
-        }
-        Ok(bytes)
+        encode_within_limit(result, MAX_RESULT_BYTES)
+    }
+}
+
+/// Encodes `result`. If it exceeds `max_bytes`, its violation loses the schedule and keeps the verdict.
+fn encode_within_limit(result: RunResult, max_bytes: usize) -> Result<Vec<u8>, Outcome> {
+    let mut result = remove_long_trace(result);
+    let mut bytes = encode_message(&result);
+    let excess = format!(
+        "the result takes {} bytes, but the log accepts at most {max_bytes}; check the model on one machine",
+        bytes.len()
+    );
+    if bytes.len() > max_bytes
+        && let Some(violation) = &mut result.violation
+    {
+        (violation.schedule, violation.trace) = (None, Vec::new());
+        (violation.loop_start, violation.explanation) = (None, None);
+        (result.warnings).push(format!("the schedule is omitted: {excess}"));
+        bytes = encode_message(&result);
+    }
+    match bytes.len() <= max_bytes {
+        true => Ok(bytes),
+        false => Err(Outcome::Incomplete(excess)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fleetcheck_job::{RunSpec, Verdict, Violation};
+
+    use super::*;
+
+    /// Returns what the leader receives of a violation whose schedule alone reaches the limit.
+    fn transfer_oversized_violation() -> RunResult {
+        const MAX_BYTES: usize = 1 << 16;
+        let result = RunResult {
+            verdict: Verdict::Violation,
+            violation: Some(Violation {
+                schedule: Some(" ".repeat(MAX_BYTES)),
+                ..Violation::default()
+            }),
+            ..RunResult::create_incomplete(&RunSpec::new("model.m", ""), &[], "")
+        };
+        postcard::from_bytes(&encode_within_limit(result, MAX_BYTES).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn an_oversized_violation_keeps_its_verdict() {
+        let result = transfer_oversized_violation();
+        assert_eq!(result.verdict, Verdict::Violation);
+        assert!(result.warnings[0].starts_with("the schedule is omitted"));
+    }
+
+    #[test]
+    #[should_panic(expected = "the schedule is missing")]
+    fn known_issue_an_oversized_violation_keeps_its_schedule() {
+        let violation = transfer_oversized_violation().violation.unwrap();
+        assert!(violation.schedule.is_some(), "the schedule is missing");
     }
 }

@@ -112,3 +112,18 @@ SmallSteps == [][n' < 3]_n";
         assert_eq!(find_violation(&sandbox, "check", 1)["length"], 1);
     }
 }
+
+#[test]
+#[should_panic(expected = "cross-checked a sample")]
+fn known_issue_the_interpreter_confirms_a_goal_that_a_large_region_lacks() {
+    let sandbox = Sandbox::new(
+        "var count: 0 .. 19999; is_done: boolean;
+        startstate begin count := 0; is_done := false; end;
+        rule begin count := (count + 1) % 20000; end;
+        rule begin count := 2 * count % 20000; end;
+        liveness is_done;",
+    );
+    let result = sandbox.run_command("check model.m --json", 1).parse_json();
+    let detail = result["violation"]["detail"].as_str().unwrap();
+    assert_contains(detail, "(20000 explored)");
+}

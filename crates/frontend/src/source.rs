@@ -63,6 +63,17 @@ pub trait SourceModel: Send + Sync {
         false
     }
 
+    /// Whether the states that a search identifies are known to have equivalent steps and properties,
+    /// apart from failures of their evaluation.
+    fn has_sound_equivalence(&self) -> bool {
+        true
+    }
+
+    /// Whether a state holds the length of the path on which it was reached.
+    fn has_level_variable(&self) -> bool {
+        false
+    }
+
     /// Maps a label, such as `rule "worker crashes"`, to the text of that declaration without
     /// comments and layout, and to what else its meaning depends on.
     fn normalize_declarations(&self) -> BTreeMap<String, [String; 2]>;
@@ -172,16 +183,6 @@ pub trait Encoding: Send + Sync {
 
     /// Whether the lowered model itself replaces each state by a representative of its orbit.
     fn is_symmetric(&self) -> bool {
-        false
-    }
-
-    /// Whether the model declares a view, which hides parts of a state from a search.
-    fn has_view(&self) -> bool {
-        false
-    }
-
-    /// Whether a state holds the length of the path on which it was reached.
-    fn has_level_variable(&self) -> bool {
         false
     }
 

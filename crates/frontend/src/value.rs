@@ -70,18 +70,6 @@ impl Value {
         Notated(self, notation).to_string()
     }
 
-    /// Counts this value and all values within it, except for keys.
-    pub fn count_values(&self) -> usize {
-        1 + grow_stack(|| match self {
-            Self::Sequence(elements) | Self::Set(elements) => {
-                elements.iter().map(Self::count_values).sum()
-            }
-            Self::Record(fields) => fields.iter().map(|it| it.1.count_values()).sum(),
-            Self::Map(entries) => entries.iter().map(|it| it.1.count_values()).sum(),
-            _ => 0,
-        })
-    }
-
     /// Whether a component lies more than `max_depth` levels below this value.
     pub fn is_deeper_than(&self, max_depth: usize) -> bool {
         let is_deep = |child: &Self| max_depth == 0 || child.is_deeper_than(max_depth - 1);

@@ -94,16 +94,8 @@ impl Execution {
                 );
             }
         };
-        let state_count = summary.states.count;
-        let result = self.job.finish(summary).and_then(|result| {
-            if result.verdict == Verdict::Verified {
-                // The result has the count of the first search if liveness has needed a second.
-                walks.complete_walks(state_count.max(result.states), &self.job.stop)?;
-            }
-            Ok(result)
-        });
         walks.stop_walks();
-        let mut result = result?;
+        let mut result = self.job.finish(summary)?;
         let announcement = walks.get_announcement().map(|it| &it.result);
         if let Some(adjustments) = &mut result.restart {
             adjustments.announcement = announcement.cloned();
@@ -226,15 +218,10 @@ impl Participant for Execution {
     }
 
     fn get_progress(&self) -> Progress {
-        let progress = self.get_participant().get_progress();
         let walks = match &self.method {
             // Only the progress of member 0 reaches the leader.
             _ if self.member.load(Relaxed) > 0 => None,
-            Method::Search(_, walks) => {
-                // One round can hold a whole search, but the progress is polled throughout.
-                walks.record_progress(progress.state_count);
-                walks.get_announcement().cloned()
-            }
+            Method::Search(_, walks) => walks.get_announcement().cloned(),
             Method::Simulation {
                 simulation,
                 problem,
@@ -252,7 +239,7 @@ impl Participant for Execution {
         };
         Progress {
             walks: walks.map(Box::new),
-            ..progress
+            ..self.get_participant().get_progress()
         }
     }
 }

@@ -10,6 +10,7 @@ mod counterexample;
 mod envelope;
 mod error;
 mod execution;
+mod final_walks;
 mod finish;
 mod incomplete;
 mod job;
@@ -28,6 +29,7 @@ mod stop;
 mod tla;
 mod version1;
 
+pub use background_walks::{START_DELAY as WALK_START_DELAY, TIME_SHARE as WALK_TIME_SHARE};
 pub use envelope::decode_json;
 pub use error::*;
 pub use execution::Execution;

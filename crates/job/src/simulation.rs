@@ -53,6 +53,7 @@ impl Job {
                 failures.filter(|&id| self.compiled.encoding.is_overflow(id)),
             ),
             reports_overflows: self.spec.adjustments.widening_count < MAX_WIDENING_COUNT,
+            reports_errors: true,
         })
     }
 

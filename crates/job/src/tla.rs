@@ -40,6 +40,15 @@ impl SourceModel for TlaSource {
         !self.checked.specification.symmetry.is_empty()
     }
 
+    fn has_sound_equivalence(&self) -> bool {
+        let specification = &self.checked.specification;
+        specification.view.is_none() && specification.is_provably_symmetric()
+    }
+
+    fn has_level_variable(&self) -> bool {
+        self.checked.specification.has_level_variable()
+    }
+
     fn normalize_declarations(&self) -> BTreeMap<String, [String; 2]> {
         self.checked.normalize_definitions()
     }
@@ -166,10 +175,6 @@ impl Encoding for TlaEncoding {
         self.is_symmetric
     }
 
-    fn has_level_variable(&self) -> bool {
-        self.checked.specification.has_level_variable()
-    }
-
     fn list_assumptions(&self) -> Vec<String> {
         let specification = &self.checked.specification;
         let view = (specification.view.as_ref()).map(|view| {
@@ -183,10 +188,6 @@ impl Encoding for TlaEncoding {
 
     fn list_unfired_parts(&self, rule_counts: &[u128], remarks: &mut Vec<String>) -> Vec<String> {
         self.lowered.list_unfired_handlers(rule_counts, remarks)
-    }
-
-    fn has_view(&self) -> bool {
-        self.checked.specification.view.is_some()
     }
 
     fn compute_digest(&self, checksum: u128) -> u128 {

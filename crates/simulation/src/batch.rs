@@ -77,10 +77,7 @@ pub struct Walker {
     stepper: Stepper,
     pub(crate) batch: Option<Batch>,
     candidates: Vec<u32>,
-    is_final_state: Option<StatePredicate>,
 }
-
-type StatePredicate = Box<dyn Fn(&[u64]) -> bool + Send>;
 
 impl Walker {
     pub fn new(problem: &Arc<WalkProblem>, context: &WalkContext) -> Self {
@@ -88,13 +85,7 @@ impl Walker {
             stepper: Stepper::new(problem, context),
             batch: None,
             candidates: Vec::new(),
-            is_final_state: None,
         }
-    }
-
-    /// Ends each walk at the first successor that satisfies `predicate`, after checking it.
-    pub fn set_final_states(&mut self, predicate: impl Fn(&[u64]) -> bool + Send + 'static) {
-        self.is_final_state = Some(Box::new(predicate));
     }
 
     /// Returns the number of states in which this walker has fired every rule.
@@ -127,28 +118,16 @@ impl Walker {
         end: Instant,
     ) -> Result<Option<(WalkStatistics, Finding)>, EngineError> {
         while Instant::now() < end {
-            if let Some(found) = self.run_next_walk(next_batch, &mut 0)? {
-                return Ok(Some(found));
+            if self.batch.is_none() {
+                self.begin_batch(next_batch.fetch_add(1, Relaxed));
+            }
+            if let Some(batch) = self.continue_batch()?
+                && let Some(finding) = batch.finding
+            {
+                return Ok(Some((batch.statistics, finding)));
             }
         }
         Ok(None)
-    }
-
-    /// As [`Self::find_violation`], for exactly one walk. Adds the walk's states to `state_count`.
-    pub fn run_next_walk(
-        &mut self,
-        next_batch: &AtomicU64,
-        state_count: &mut u64,
-    ) -> Result<Option<(WalkStatistics, Finding)>, EngineError> {
-        if self.batch.is_none() {
-            self.begin_batch(next_batch.fetch_add(1, Relaxed));
-        }
-        let count_states = |batch: &Batch| batch.state_counts.iter().sum::<u64>();
-        let previous_count = self.batch.as_ref().map_or(0, count_states);
-        let ended_batch = self.continue_batch()?;
-        let batch = ended_batch.as_ref().or(self.batch.as_ref());
-        *state_count += (batch.map_or(0, count_states) - previous_count).max(1);
-        Ok(ended_batch.and_then(|batch| Some((batch.statistics, batch.finding?))))
     }
 
     /// Runs the next walk of the batch. Returns the batch if that ends it. An error discards it.
@@ -160,14 +139,15 @@ impl Walker {
             stepper: &mut self.stepper,
             batch: &mut batch,
             candidates: &mut self.candidates,
-            is_final_state: self.is_final_state.as_ref(),
         };
         let counterexample = walk.run_walk();
         let failure = (counterexample.as_ref()).and_then(|it| self.stepper.get_failure(it));
         self.stepper.check_stop()?;
         let (problem, statistics) = (&self.stepper.problem, &mut batch.statistics);
-        let is_truncated = !problem.reports_overflows
-            && failure.is_some_and(|failure| problem.overflows.contains(&failure));
+        let is_truncated = failure.is_some_and(|it| match problem.overflows.contains(&it) {
+            true => !problem.reports_overflows,
+            false => !problem.reports_errors,
+        });
         batch.finding = (counterexample.filter(|_| !is_truncated)).map(|counterexample| Finding {
             walk_index: batch.index * BATCH_WALK_COUNT + statistics.walk_count,
             counterexample,
@@ -188,7 +168,6 @@ struct Walk<'a> {
     stepper: &'a mut Stepper,
     batch: &'a mut Batch,
     candidates: &'a mut Vec<u32>,
-    is_final_state: Option<&'a StatePredicate>,
 }
 
 impl Walk<'_> {
@@ -357,13 +336,6 @@ impl Walk<'_> {
             };
             *node = archive.push_node(step, successor);
             stepper.check_state(archive.get_state(*node))?;
-            if self
-                .is_final_state
-                .is_some_and(|it| it(archive.get_state(*node)))
-            {
-                archive.mark_terminal(*node);
-                break;
-            }
             idle_count += u32::from(!is_replaying);
             if is_guided {
                 let novelty = archive.record_features();

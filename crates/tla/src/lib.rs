@@ -3,6 +3,7 @@
 mod builtin;
 mod checks;
 mod config;
+mod equivalence;
 mod field_names;
 pub mod frontend;
 mod interpreter;
@@ -26,6 +27,7 @@ mod tree;
 mod value;
 
 pub use builtin::*;
+pub use equivalence::declares_equivalence;
 pub use interpreter::*;
 pub use limits::{SET_SIZE_LIMIT, TREE_SIZE_LIMIT};
 pub use load::*;

@@ -11,6 +11,7 @@ use fleetcheck_job::{RunResult, RunSpec};
 use indicatif::HumanBytes;
 
 use super::directory::{Attempt, RunDirectory, measure_directory};
+use super::final_walks::FinalWalks;
 use super::local::search_locally;
 use super::local_cluster::search_on_local_cluster;
 use super::stop::StopCondition;
@@ -28,10 +29,22 @@ pub fn execute_on_machine(
     let start_time = Instant::now();
     let target = describe_target(&submission, worker_count);
     let directory = RunDirectory::acquire(data_directory, &submission.spec, &target)?;
-    let attempt = match worker_count {
+    let final_walks = FinalWalks::new(&submission.spec, stop);
+    let stop = &final_walks.search_stop;
+    let mut attempt = match worker_count {
         None => search_with_restarts(&mut submission.spec, data_directory, &directory, stop),
         Some(count) => search_on_local_cluster(&submission, count, &directory, stop),
     };
+    if let Ok(Attempt::Resumable(result) | Attempt::Ended(result)) = &mut attempt
+        && let Some(violation) = final_walks.find_violation(result, false, |spec, stop| {
+            simulate_with_restarts(spec, data_directory, &directory, stop)
+        })
+    {
+        attempt = Ok(Attempt::Ended(RunResult {
+            states: result.states,
+            ..violation
+        }));
+    }
     let add_elapsed_time = |result| RunResult {
         elapsed_seconds: start_time.elapsed().as_secs_f64(),
         ..result
@@ -82,6 +95,24 @@ fn search_with_restarts(
                 spec.adjustments = adjustments;
             }
             attempt => return Ok(attempt),
+        }
+    }
+}
+
+/// Runs the simulation `spec` in this process. Its adjustments are not stored in `directory`, which
+/// belongs to a search.
+fn simulate_with_restarts(
+    mut spec: RunSpec,
+    data_directory: &Path,
+    directory: &RunDirectory,
+    stop: &StopCondition,
+) -> Result<RunResult> {
+    loop {
+        let (Attempt::Ended(mut result) | Attempt::Resumable(mut result)) =
+            search_locally(&spec, data_directory, directory, stop)?;
+        match result.restart.take() {
+            Some(adjustments) => spec.adjustments = adjustments,
+            None => return Ok(result),
         }
     }
 }

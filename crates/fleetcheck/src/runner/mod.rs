@@ -1,6 +1,7 @@
 //! Executes runs in this process or on a cluster, and reads saved results.
 
 mod directory;
+mod final_walks;
 mod local;
 mod local_cluster;
 mod machine;
@@ -18,10 +19,12 @@ use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_engine::MemoryPool;
 use fleetcheck_job::{JobError, RunResult, RunSpec, get_default_memory_limit};
 
+use self::final_walks::FinalWalks;
 use self::machine::execute_on_machine;
 pub use self::remote::{RunFollower, connect_client};
 pub use self::saved::{RunReference, load_run};
 pub use self::stop::StopCondition;
+use self::stop::StopReason;
 use crate::arguments::{LogArguments, ResourceArguments, TargetArguments};
 use crate::exit::{CommandError, mark_invalid};
 
@@ -75,8 +78,16 @@ impl Runner {
             } => execute_on_machine(submission, data_directory, *worker_count, stop),
             Target::Cluster { client, file } => {
                 let start_time = Instant::now();
-                let mut result =
-                    RunFollower::Remote(client, file).execute_run(&submission, stop)?;
+                let final_walks = FinalWalks::new(spec, stop);
+                let mut follower = RunFollower::Remote(client, file);
+                let mut result = follower.execute_run(&submission, &final_walks.search_stop)?;
+                // After a signal, the search continues on the cluster.
+                if stop.get_reason() != Some(StopReason::Interrupt) {
+                    let violation = final_walks.find_violation(&mut result, true, |spec, stop| {
+                        follower.execute_run(&self.resources.create_submission(spec), stop)
+                    });
+                    result = violation.unwrap_or(result);
+                }
                 if !result.saved {
                     result.elapsed_seconds = start_time.elapsed().as_secs_f64();
                 }

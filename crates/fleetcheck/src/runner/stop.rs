@@ -43,14 +43,7 @@ impl StopCondition {
             signal_hook::flag::register(signal, is_interrupted.clone())?;
             signal_hook::flag::register(signal, flag.clone())?;
         }
-        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
-        if let Some(timeout) = timeout {
-            let flag = flag.clone();
-            std::thread::spawn(move || {
-                std::thread::sleep(timeout);
-                flag.store(true, Ordering::Relaxed);
-            });
-        }
+        let deadline = timeout.and_then(|timeout| start_timer(&flag, timeout));
         Ok(Self {
             is_interrupted,
             deadline,
@@ -67,9 +60,26 @@ impl StopCondition {
         }
     }
 
+    /// Returns a condition whose deadline is in `timeout`, which must not exceed the remaining time.
+    pub fn replace_timeout(&self, timeout: Duration) -> Self {
+        let flag = self.create_run_flag();
+        Self {
+            deadline: start_timer(&flag, timeout),
+            flag,
+            ..self.clone()
+        }
+    }
+
+    /// Returns the time until the deadline, if there is one.
+    pub fn get_remaining_time(&self) -> Option<Duration> {
+        (self.deadline).map(|deadline| deadline.saturating_duration_since(Instant::now()))
+    }
+
     /// Whether the caller continues a run that ends as incomplete now.
     pub fn will_resume(&self) -> bool {
-        self.slice_end.is_some() && !self.flag.load(Ordering::Relaxed)
+        self.slice_end.is_some()
+            && !self.flag.load(Ordering::Relaxed)
+            && (self.get_reason()).is_none_or(|reason| reason == StopReason::TimeSlice)
     }
 
     /// Returns a flag that is set by a signal and at the deadline.
@@ -101,4 +111,20 @@ impl StopCondition {
         (has_expired.then_some(StopReason::Deadline))
             .or(has_slice_ended.then_some(StopReason::TimeSlice))
     }
+}
+
+/// Sets `flag` after `timeout`, and returns that time unless it overflows.
+fn start_timer(flag: &StopFlag, timeout: Duration) -> Option<Instant> {
+    let (deadline, weak_flag) = (Instant::now().checked_add(timeout)?, Arc::downgrade(flag));
+    std::thread::spawn(move || {
+        while let Some(flag) = weak_flag.upgrade() {
+            let Some(remaining) = deadline.checked_duration_since(Instant::now()) else {
+                return flag.store(true, Ordering::Relaxed);
+            };
+            // The thread ends with the last user of the flag.
+            drop(flag);
+            std::thread::sleep(remaining.min(FORWARDING_INTERVAL));
+        }
+    });
+    Some(deadline)
 }

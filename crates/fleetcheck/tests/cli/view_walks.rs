@@ -1,10 +1,13 @@
-//! The walks of a check whose `VIEW` hides a violation from the search.
+//! The walks of a check under a `VIEW` or `SYMMETRY`, which they ignore.
 
-use std::process::Stdio;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Stdio};
 use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
+use crate::local_cluster::TestCluster;
 use crate::support::{COUNTER, Output, Sandbox};
 
 const MODULE: &str = r"---- MODULE Hide ----
@@ -59,8 +62,8 @@ fn a_pause_does_not_change_the_verdict_of_a_small_search() {
 }
 
 #[test]
-fn the_walks_of_a_large_search_end_before_its_verdict() {
-    assert_same_result_everywhere(60, "violation");
+fn a_pause_does_not_change_the_verdict_of_a_large_search() {
+    assert_same_result_everywhere(60, "verified");
 }
 
 /// Checks 2^17 states with a `VIEW` that hides the variable `hidden`, and returns the verdict.
@@ -83,6 +86,8 @@ Inv == {invariant}"
 fn walks_through_a_growing_history_do_not_prevent_the_verdict() {
     for (initial_value, next_value, invariant) in [
         ("<<>>", "<<i, hidden>>", "bits[1] < 2"),
+        // This overflows only beyond the depth of the search.
+        ("1", "2 * hidden", "bits[1] < 2"),
         (
             "[count |-> 0, entries |-> {}]",
             r"[count |-> hidden.count + 1, entries |-> hidden.entries \cup {<<hidden.count, i, 0>>}]",
@@ -96,13 +101,75 @@ fn walks_through_a_growing_history_do_not_prevent_the_verdict() {
     }
 }
 
-/// Known issue: the fixed sequence of walks misses a rare violation that a `VIEW` hides.
+/// Writes a specification whose search never ends, and in which walks soon violate `Low` and `Defined`.
+fn create_endless_sandbox(declarations: &str) -> Sandbox {
+    let sandbox = Sandbox::new(COUNTER);
+    let body = r"CONSTANT Nodes
+VARIABLES owner, counts
+Init == owner \in Nodes /\ counts = [i \in 1..12 |-> 0]
+Next == owner' \in Nodes /\ \E i \in 1..12 : counts' = [counts EXCEPT ![i] = (@ + 1) % 64]
+View == counts
+Swaps == {f \in [Nodes -> Nodes] : \A node \in Nodes : f[node] # node}
+Low == counts[1] < 60
+Defined == 1 \div (60 - counts[1]) < 2
+Asymmetric == Low \/ owner = CHOOSE node \in Nodes : TRUE";
+    sandbox.write_module("Endless", body);
+    let config = format!("INIT Init NEXT Next CONSTANT Nodes = {{a, b}} {declarations}");
+    sandbox.write_file("Endless.cfg", config);
+    sandbox.write_file("endless-walks", "");
+    sandbox.set_breakpoint("exploring", 3);
+    sandbox
+}
+
+const ENDLESS_CHECK: &str = "check Endless.tla --threads 1 --memory-limit 1GiB --json";
+
+/// Starts the check, and returns once its search waits at the breakpoint.
+fn start_endless_check(sandbox: &Sandbox, options: &str) -> Child {
+    let mut command = sandbox.create_command(&format!("{ENDLESS_CHECK} {options}"));
+    let command = command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    sandbox.wait_for_hits(1, || child.try_wait().unwrap().is_some());
+    child
+}
+
+fn assert_saved_walk_violation(child: Child) {
+    let output = Output::from(child.wait_with_output().unwrap());
+    assert_eq!(output.exit_code, 1, "{output:?}");
+    assert_eq!(output.parse_json()["saved"], true);
+    assert_eq!(output.parse_json()["violation"]["is_shortest"], false);
+}
+
 #[test]
-#[should_panic(expected = "verified")]
-fn walks_find_a_rare_violation_that_a_view_hides() {
-    let next_value = r"IF hidden < 30 \/ i = 1 + ((hidden * 7) % 17) THEN hidden + 1 ELSE 30";
-    assert_eq!(
-        check_hidden_variable("0", next_value, "hidden < 60"),
-        "violation"
-    );
+fn walks_follow_an_interrupted_search() {
+    for (declarations, options) in [
+        ("VIEW View INVARIANT Low", ""),
+        ("VIEW View INVARIANT Low", "--local-cluster 1"),
+        ("SYMMETRY Swaps INVARIANT Asymmetric", ""),
+        ("SYMMETRY Swaps INVARIANT Defined", ""),
+    ] {
+        let sandbox = create_endless_sandbox(declarations);
+        let child = start_endless_check(&sandbox, options);
+        std::thread::sleep(PAUSE);
+        kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+        assert_saved_walk_violation(child);
+    }
+}
+
+#[test]
+fn a_cluster_takes_walks_after_the_deadline_of_a_search() {
+    let sandbox = create_endless_sandbox("VIEW View INVARIANT Low");
+    let cluster = TestCluster::start(&sandbox, 1);
+    let result = cluster.run_command("check Endless.tla --deadline 15s", 1);
+    let saved_result = cluster.wait_for_result(result["run_id"].as_u64().unwrap(), 1);
+    assert_eq!(saved_result["violation"], result["violation"]);
+}
+
+#[test]
+fn walks_run_beside_a_search_whose_symmetry_is_proved() {
+    let sandbox = create_endless_sandbox("SYMMETRY Swaps INVARIANT Low");
+    let mut child = start_endless_check(&sandbox, "--deadline 120s");
+    let mut lines = BufReader::new(child.stderr.as_mut().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("A random walk found a violation")));
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    assert_saved_walk_violation(child);
 }

@@ -332,3 +332,36 @@ fn a_run_that_exhausts_a_coordinator_is_repeated_on_the_workers() {
     harness.exhaust_member(1, COORDINATOR);
     harness.assert_members(1, &[0]);
 }
+
+#[test]
+fn repeated_runs_beside_a_long_run_do_not_preempt_each_other() {
+    let mut harness = Harness::new(2, 2, 1);
+    harness.advance_seconds(200);
+    for run in [2, 3] {
+        let record = RunRecord {
+            is_full_width: false,
+            ..create_record(run)
+        };
+        (harness.scheduler).handle_log_change(harness.now, vec![record], &[]);
+    }
+    harness.advance_seconds(1);
+    for run in [2, 3] {
+        let (epoch, members) = harness.epochs[&run].clone();
+        let (run_epoch, outcome) = (RunEpoch { run, epoch }, Outcome::Exhausted(String::new()));
+        harness.send_message(
+            *members.first().unwrap(),
+            WorkerMessage::RunEnded { run_epoch, outcome },
+        );
+    }
+    let mut seconds_by_epoch = BTreeMap::<u64, u32>::new();
+    for _ in 0..90 {
+        harness.advance_seconds(1);
+        for (epoch, members) in [2, 3].map(|run| &harness.epochs[&run]) {
+            *seconds_by_epoch.entry(*epoch).or_default() += u32::from(!members.is_empty());
+        }
+    }
+    assert!(
+        seconds_by_epoch.values().any(|&seconds| seconds > 40),
+        "{seconds_by_epoch:?}"
+    );
+}

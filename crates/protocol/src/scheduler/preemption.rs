@@ -26,12 +26,18 @@ pub fn select_preempting_run(runs: &mut Runs, context: &Context) {
                     >= run.claim.suspended_at
                         + now.saturating_sub(owner.claim.started_at) / WAIT_DIVISOR
         };
+        // The previous preempting run would lose its precedence, and with it its workers.
+        let would_be_suspended = |owner: &&ActiveRun| {
+            run.claim.class == Class::Exclusive || owner.claim.preempted_priority.is_some()
+        };
         let prevents_turns = |owner: &ActiveRun| owner.exhaustion.excludes_time_sliced_runs();
         run.claim.class != Class::Small
             && (run.claim.needs_share || iterate_owners().any(prevents_turns))
             && run.is_waiting(context)
             && iterate_owners().any(is_much_longer)
-            && (run.claim.class != Class::Exclusive || iterate_owners().all(is_much_longer))
+            && iterate_owners()
+                .filter(would_be_suspended)
+                .all(is_much_longer)
     };
     // The bits of a positive float have its order.
     let get_rank = |run: &&ActiveRun| compute_rank(run, now).to_bits();

@@ -121,3 +121,22 @@ fn nested_logs_have_one_count_and_digest_for_any_layout_and_thread_count() {
         );
     }
 }
+
+/// The first level is wide, so all threads compare a state with the interpreter at once.
+#[test]
+fn threads_share_the_evaluation_of_a_large_constant() {
+    let sandbox = Sandbox::new("");
+    let module = r"---- MODULE Table ----
+        EXTENDS Integers
+        VARIABLE x
+        Table == [index \in 0..499999 |-> <<7 * index, index % 13>>]
+        Init == x \in 0..59999
+        Next == x' = Table[x][2]
+        ====";
+    sandbox.write_file("Table.tla", module);
+    sandbox.write_file("Table.cfg", "INIT Init NEXT Next");
+    sandbox.run_command(
+        "check Table.tla --space flat --threads 16 --memory-limit 400MiB",
+        0,
+    );
+}

@@ -234,6 +234,8 @@ impl<'a> Environment<'a> {
                 let definition = &self.evaluator.specification.definitions[*id];
                 if definition.level == Level::Constant {
                     let cache = &self.evaluator.interpreter.constants[*id];
+                    let lock = &self.evaluator.interpreter.constant_lock;
+                    let _guard = cache.get().is_none().then(|| lock.lock());
                     if let Some(value) = cache.get() {
                         return Ok(value.clone());
                     }

@@ -21,6 +21,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use indexmap::IndexSet;
 use itertools::Itertools;
+use parking_lot::ReentrantMutex;
 
 pub use self::causes::FalsePart;
 use self::environment::{Frame, StateView};
@@ -32,6 +33,8 @@ pub struct Interpreter<'a> {
     specification: &'a Specification,
     /// The value of each constant definition without parameters, once it is known.
     constants: Vec<OnceLock<Value>>,
+    /// Held while a constant is evaluated, so that a large one is not built by every thread at once.
+    constant_lock: ReentrantMutex<()>,
     /// The actions of each definition, once they are known.
     actions: Vec<OnceLock<Vec<ActionId>>>,
     stop: Arc<AtomicBool>,
@@ -53,6 +56,7 @@ impl<'a> Interpreter<'a> {
         Self {
             specification,
             constants: vec![OnceLock::new(); specification.definitions.len()],
+            constant_lock: ReentrantMutex::new(()),
             actions: vec![OnceLock::new(); specification.definitions.len()],
             stop,
             output: None,

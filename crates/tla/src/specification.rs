@@ -145,6 +145,11 @@ impl Temporal {
 }
 
 impl Specification {
+    /// Whether `function`, a `Binder::Function`, is written `f[x \in S] == e` and not `[x \in S |-> e]`.
+    pub fn is_function_definition(&self, function: &Expr) -> bool {
+        !self.get_source_text(function.span).starts_with('[')
+    }
+
     /// Whether the last variable is `TLCGet("level")`.
     pub fn has_level_variable(&self) -> bool {
         self.variables

@@ -15,12 +15,16 @@ pub struct Dependencies {
     pub variable_mask: u64,
     /// Outside `ENABLED`.
     pub has_primes: bool,
+    pub has_enabled: bool,
+    pub has_composition: bool,
 }
 
 impl BitOrAssign for Dependencies {
     fn bitor_assign(&mut self, other: Self) {
         self.variable_mask |= other.variable_mask;
         self.has_primes |= other.has_primes;
+        self.has_enabled |= other.has_enabled;
+        self.has_composition |= other.has_composition;
     }
 }
 
@@ -78,11 +82,15 @@ impl DependencyTable {
             ExprKind::Variable(variable) => result.variable_mask |= 1 << variable.min(63),
             ExprKind::Call(id, _) => result |= self.0[id],
             ExprKind::Local(local, _) => result |= analyze_local(local),
-            ExprKind::Builtin(
-                Prime | Unchanged | ActionOrStutter | ActionAndChange | Compose,
-                _,
-            ) => result.has_primes = true,
-            ExprKind::Builtin(Enabled, _) => result.has_primes = false,
+            ExprKind::Builtin(Prime | Unchanged | ActionOrStutter | ActionAndChange, _) => {
+                result.has_primes = true
+            }
+            ExprKind::Builtin(Compose, _) => {
+                (result.has_primes, result.has_composition) = (true, true)
+            }
+            ExprKind::Builtin(Enabled, _) => {
+                (result.has_primes, result.has_enabled) = (false, true)
+            }
             _ => {}
         }
         result

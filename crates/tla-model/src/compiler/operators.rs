@@ -2,15 +2,14 @@
 
 use std::cell::RefCell;
 
-use fleetcheck_tla::{
-    Binder, Bound, DefinitionId, Diagnostic, Expr, ExprKind, Level, LocalId, Result,
-};
+use fleetcheck_tla::{Binder, Bound, DefinitionId, Diagnostic, Expr, ExprKind, Level, Result};
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Compiler;
 use super::environment::{Binding, Context, DeferredExpressions, Entries, Environment, Operator};
 use super::nodes::{create_cached, create_constant, create_node, finish_node, may_be_infinite};
+use super::usages::Usage;
 use crate::code::{Code, Facts, Function, NodeKind, Register};
 use crate::value::Value;
 
@@ -147,7 +146,11 @@ pub(super) fn find_recursive_bounds<'a>(
         _ if !operator.is_recursive => {
             find_recursive_bounds(compiler, operator.body, &operator.environment)
         }
-        ExprKind::Binder(Binder::Function, bounds, _) => Some((bounds, operator.environment)),
+        ExprKind::Binder(Binder::Function, bounds, _)
+            if compiler.specification.is_function_definition(operator.body) =>
+        {
+            Some((bounds, operator.environment))
+        }
         _ => None,
     }
 }
@@ -273,8 +276,14 @@ fn compile_call<'a>(
     operators.insert(0, operator.clone());
     let parameters = operator.parameters.iter().zip(&arguments);
     let parameters = parameters.filter(|(_, argument)| argument.parameters.is_empty());
-    let values = (values.iter().zip(parameters))
-        .map(|(value, (&parameter, _))| compile_argument(compiler, value, parameter, context));
+    let dependencies = compiler.dependencies.analyze_operators(&operators);
+    let values = (values.iter().zip(parameters)).map(|(value, (&parameter, _))| {
+        // The table also covers the operator arguments of all other calls.
+        let mut usage = compiler.usages.get_usage(parameter);
+        usage.is_under_enabled &= dependencies.has_enabled;
+        usage.is_under_composition &= dependencies.has_composition;
+        compile_argument(compiler, value, usage, context)
+    });
     let (values, kinds): (Vec<_>, Vec<_>) = values.collect::<Result<_>>()?;
     let (function, facts) =
         specialize_function(compiler, operators, kinds.clone(), context, |compiler| {
@@ -315,12 +324,12 @@ fn compile_call<'a>(
     ))
 }
 
-/// Compiles the argument for `parameter` of a called operator. The operands of `ENABLED` and `\cdot` are
+/// Compiles the argument for a parameter with `usage`. The operands of `ENABLED` and `\cdot` are
 /// other steps than the caller's, in which the argument has another value.
 fn compile_argument<'a>(
     compiler: &mut Compiler<'a>,
     argument: &Operator<'a>,
-    parameter: LocalId,
+    usage: Usage,
     context: Context,
 ) -> Result<(Code, ArgumentKind)> {
     let mut code = compiler.compile_expression(argument.body, &argument.environment, context)?;
@@ -329,7 +338,6 @@ fn compile_argument<'a>(
         reads_state,
         ..
     } = code.facts;
-    let usage = compiler.usages.get_usage(parameter);
     let is_passed_by_name = !context.is_primed
         && (usage.is_under_enabled && has_primes
             || usage.is_under_composition && (has_primes || reads_state));

@@ -16,9 +16,6 @@ use crate::value::Value;
 
 type Arguments = SmallVec<[Value; 4]>;
 
-/// Each call below this depth can double the time until an endless recursion is reported.
-const MAX_RETRY_DEPTH: usize = 6;
-
 /// Results that are kept at most.
 const MAX_RESULT_COUNT: usize = 1 << 20;
 
@@ -65,9 +62,8 @@ impl Calls {
 /// Whether the argument or function whose evaluation failed with `fault` is evaluated again on demand.
 pub(super) fn may_be_unused(evaluator: &mut Evaluator, fault: Fault) -> bool {
     match fault {
-        Fault::CallDepth => {
-            evaluator.calls.depth < MAX_RETRY_DEPTH && evaluator.recover_from_limit()
-        }
+        // Retries within an endless recursion would take exponential time.
+        Fault::CallDepth => evaluator.calls.depth == 0 && evaluator.recover_from_limit(),
         _ => evaluator.is_recoverable(fault),
     }
 }

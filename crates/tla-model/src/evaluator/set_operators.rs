@@ -51,17 +51,42 @@ fn are_finite(evaluator: &mut Evaluator, sets: &[Code]) -> Fallible<bool> {
     })
 }
 
-/// Whether one of `sets` has at most `max_count` elements.
+/// Whether one of `sets` has at most `max_count` elements, which is 0 or 1.
 fn has_small_set(evaluator: &mut Evaluator, sets: &[Code], max_count: usize) -> Fallible<bool> {
     for set in sets {
-        if test_finiteness(evaluator, set)? {
-            let set = evaluator.evaluate(set)?;
-            if evaluator.get_store().get_elements(set)?.len() <= max_count {
-                return Ok(true);
-            }
+        if count_saturating(evaluator, set)? <= max_count {
+            return Ok(true);
         }
     }
     Ok(false)
+}
+
+/// Returns the number of elements of `set`, or 2 if it has more.
+fn count_saturating(evaluator: &mut Evaluator, set: &Node) -> Fallible<usize> {
+    let set = evaluator.resolve_node(set, |node| node.is_symbolic)?;
+    let mut count = |operand: &Node| count_saturating(evaluator, operand);
+    let result = match &set.kind {
+        NodeKind::Builtin(Builtin::PowerSet, operands) => count(&operands[0])? + 1,
+        NodeKind::Builtin(Builtin::FunctionSet, operands) => {
+            count(&operands[1])?.pow(count(&operands[0])? as u32)
+        }
+        NodeKind::Product(_, factors) => {
+            (factors.iter()).try_fold(1, |product, it| count(it).map(|it| (product * it).min(2)))?
+        }
+        NodeKind::Builtin(Builtin::Range, bounds) => {
+            let bounds = evaluator.evaluate_all(bounds)?;
+            let store = evaluator.get_store();
+            (store.get_integer(bounds[0])?..=store.get_integer(bounds[1])?)
+                .take(2)
+                .count()
+        }
+        _ if !test_finiteness(evaluator, set)? => 2,
+        _ => {
+            let set = evaluator.evaluate(set)?;
+            evaluator.get_store().get_elements(set)?.len()
+        }
+    };
+    Ok(result.min(2))
 }
 
 /// Evaluates a union, an intersection or a difference.

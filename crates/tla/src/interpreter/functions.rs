@@ -82,7 +82,11 @@ pub fn find_recursive_bounds<'a>(
     let inner = environment.with_scope(callee.scope);
     match &callee.body.kind {
         _ if !callee.is_recursive => find_recursive_bounds(callee.body, inner),
-        ExprKind::Binder(Binder::Function, bounds, _) => Some((bounds, inner)),
+        ExprKind::Binder(Binder::Function, bounds, _)
+            if (inner.evaluator.specification).is_function_definition(callee.body) =>
+        {
+            Some((bounds, inner))
+        }
         _ => None,
     }
 }

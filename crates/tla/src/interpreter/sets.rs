@@ -301,12 +301,29 @@ pub fn select_elements(
     Ok(Value::Set(selected.into()))
 }
 
+/// Returns the number of elements of `set`, or 2 if it has more.
+fn count_saturating(set: &Expr, environment: Environment) -> Result<u32> {
+    let count = |operand: &Expr| count_saturating(operand, environment);
+    let multiply = |product: u32, factor| count(factor).map(|it| (product * it).min(2));
+    let result =
+        enter_selection(set, environment, count_saturating).unwrap_or_else(|| match &set.kind {
+            ExprKind::Builtin(Builtin::PowerSet, operands) => Ok(count(&operands[0])? + 1),
+            ExprKind::Builtin(Builtin::FunctionSet, operands) => {
+                Ok(count(&operands[1])?.pow(count(&operands[0])?))
+            }
+            ExprKind::Builtin(Builtin::Product, factors) => factors.iter().try_fold(1, multiply),
+            ExprKind::RecordSet(fields) => fields.iter().map(|it| &it.1).try_fold(1, multiply),
+            ExprKind::Builtin(Builtin::Range, _) => Ok(estimate_size(set, environment)? as u32),
+            _ if !is_finite_set(set, environment)? => Ok(2),
+            _ => Ok(evaluate_set(set, environment)?.len() as u32),
+        });
+    Ok(result?.min(2))
+}
+
 pub fn is_finite_set(set: &Expr, environment: Environment) -> Result<bool> {
     validate_set(set, environment)?;
     let is_finite = |operand: &Expr| is_finite_set(operand, environment);
-    let has_at_most = |operand: &Expr, count| {
-        Ok(is_finite(operand)? && evaluate_set(operand, environment)?.len() <= count)
-    };
+    let has_at_most = |operand: &Expr, count| Ok(count_saturating(operand, environment)? <= count);
     let is_finite_product = |factors: Vec<&Expr>| {
         Ok(test_all(factors.iter().copied(), is_finite)?
             || test_any(factors, |it| has_at_most(it, 0))?)

@@ -99,14 +99,17 @@ fn find_label<'a>(
     if !is_inside_label && let Some(label) = resolver.labels.get(&expression.span) {
         return (label == name).then_some(expression);
     }
+    // The expansion of another subexpression name has the labels of its own definition.
+    let Span { file, start, end } = expression.span;
+    let is_part = |it: &&Expr| it.span.file == file && (start..end).contains(&it.span.start);
     match &expression.kind {
-        ExprKind::Let(inner, body) => {
+        ExprKind::Let(inner, body) if is_part(&&**body) => {
             let outer_count = definitions.len();
             let selected = find_label(resolver, body, name, false, definitions)?;
             definitions.splice(outer_count..outer_count, inner.iter().cloned());
             Some(selected)
         }
-        ExprKind::Builtin(_, operands) => (operands.iter())
+        ExprKind::Builtin(_, operands) => (operands.iter().filter(is_part))
             .find_map(|operand| find_label(resolver, operand, name, false, definitions)),
         _ => None,
     }

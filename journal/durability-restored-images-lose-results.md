@@ -18,6 +18,7 @@ survives a power loss. So the second confirms it too, under an id that the other
 needs state that no image includes, or a bound on the length of a power loss. Limiting the size of one addition does not
 help, because the images may be any number of additions old.
 
-**Test.** `node_changes::a_leader_of_restored_machine_images_changes_no_saved_result` shows what remains.
+**Test.** `cluster_file::clients_refuse_the_credential_of_a_removed_node` checks that a client records the generation.
+`node_changes::known_issue_a_run_that_restored_machine_images_confirm_is_kept` shows what remains.
 
 **Cost.** None.

@@ -3,6 +3,7 @@
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use fleetcheck_cluster::client::ClientError;
 use fleetcheck_cluster::config::Role;
 use fleetcheck_cluster::net::{BuildCheck, Network, Principal, Service};
 
@@ -68,6 +69,24 @@ fn a_backup_that_conflicts_with_new_runs_is_kept_and_can_still_be_restored() {
     (0..4).for_each(|node| cluster.restart_node(node));
     wait_for_voters(&mut client, 4);
     assert_history(&mut client, &[run]);
+}
+
+#[test]
+#[should_panic(expected = "the run of the late node is lost")]
+fn known_issue_a_late_log_keeps_its_runs_after_a_new_cluster_has_accepted_one() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    let mut client = cluster.create_client();
+    let handle = save_run(&mut client).get_handle();
+    let late_node = form_without_leader(&mut cluster);
+    cluster.submit_run("");
+    cluster.restart_node(late_node);
+    wait_for_voters(&mut client, 4);
+    let status = client.wait_for_run(handle, Duration::ZERO);
+    assert!(
+        !matches!(status, Err(ClientError::LostRun(_))),
+        "the run of the late node is lost"
+    );
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use fleetcheck_cluster::client::Client;
+use fleetcheck_cluster::client::{Client, ClientError};
 use fleetcheck_cluster::config::Role;
 use fleetcheck_cluster::log::Run;
 use rustix::process::Signal;
@@ -160,6 +160,22 @@ fn a_leader_of_restored_machine_images_changes_no_saved_result() {
         let renamed_count = names.filter(|name| name.contains("outdated")).count();
         assert_eq!(renamed_count, 1, "node {node} joined the old cluster again");
     }
+}
+
+#[test]
+#[should_panic(expected = "the confirmed run is lost")]
+fn known_issue_a_run_that_restored_machine_images_confirm_is_kept() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut grown = GrownCluster::start(&sandbox);
+    grown.isolate_restored_images();
+    let handle = save_run(&mut grown.cluster.create_client_in("old")).get_handle();
+    grown.signal_added_nodes(Signal::CONT);
+    let mut client = grown.cluster.create_client_in("current");
+    let status = client.wait_for_run(handle, std::time::Duration::ZERO);
+    assert!(
+        !matches!(status, Err(ClientError::LostRun(_))),
+        "the confirmed run is lost"
+    );
 }
 
 /// The founders make more changes than the cluster has, so only the ids tell the generations apart.

@@ -232,3 +232,20 @@ fn a_count_overflow_waits_for_no_missing_worker() {
     );
     assert_ne!(result["has_unconfirmed_violation"], true);
 }
+
+#[test]
+#[should_panic(expected = "the search stays flat")]
+fn known_issue_a_specification_moves_to_sets_in_little_memory() {
+    let sandbox = Sandbox::new("");
+    let module = r"---- MODULE Steps ----
+EXTENDS Naturals
+VARIABLE step
+Init == step = [process \in 1..15 |-> 0]
+Next == \E process \in 1..15 : step[process] < 3 /\ step' = [step EXCEPT ![process] = @ + 1]
+====";
+    sandbox.write_file("Steps.tla", module);
+    sandbox.write_file("Steps.cfg", "INIT Init NEXT Next CHECK_DEADLOCK FALSE");
+    let check = "check Steps.tla --threads 1 --memory-limit 44MiB --deadline 5s";
+    let output = sandbox.create_command(check).output().unwrap();
+    assert_ne!(output.status.code(), Some(3), "the search stays flat");
+}

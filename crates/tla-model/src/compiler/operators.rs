@@ -19,6 +19,8 @@ const MAX_SPECIALIZATION_DEPTH: usize = 64;
 /// After this many expressions, operators that expand to more than the given size are called.
 const INLINING_BUDGET: usize = 100_000;
 const LARGE_OPERATOR_SIZE: usize = 300;
+/// The same for an operator that may prime a parameter, whose call is refused if it does.
+const PRIMING_INLINING_BUDGET: usize = 1_000_000;
 
 /// The identities of an operator and of its operator arguments, and whether each of its other
 /// arguments has primes and is passed by name.
@@ -168,9 +170,10 @@ fn is_call_preferred<'a>(
     };
     let parameters = &compiler.specification.definitions[*definition].parameters;
     if compiler.node_count < INLINING_BUDGET
-        || parameters
-            .iter()
-            .any(|&it| compiler.usages.get_usage(it).is_primed)
+        || compiler.node_count < PRIMING_INLINING_BUDGET
+            && parameters
+                .iter()
+                .any(|&it| compiler.usages.get_usage(it).is_primed)
         || !compiler.operators.large_definitions.contains(definition)
         || compiler.specification.definitions[*definition].level > Level::State
         || arguments
@@ -294,7 +297,6 @@ fn compile_call<'a>(
                     let facts = Facts {
                         has_primes: kind.has_primes,
                         reads_state: kind.is_passed_by_name,
-                        variable_mask: if kind.is_passed_by_name { u64::MAX } else { 0 },
                         ..Facts::CONSTANT
                     };
                     let kind = NodeKind::Local(compiler.add_register());

@@ -361,24 +361,25 @@ fn a_view_of_all_variables_fails_only_in_kept_states() {
     }
 }
 
-/// A known issue: TLC compares `x'` with `TRUE` on the step of the other action, and fails.
-#[test]
-#[should_panic(expected = "the type error is not reported")]
-fn a_disabled_fair_action_is_compared_with_other_steps() {
+/// TLC compares `x'` with `TRUE` on the step of the other action from `x = depth`, and fails.
+fn assert_disabled_fair_action_fails(depth: i32) {
     let lowered = lower_definitions(
-        r"VARIABLE x
-        Reset == x' = TRUE /\ x > 9
-        Next == Reset \/ x' = 1 - x
-        Spec == x = 0 /\ [][Next]_x /\ WF_x(Reset) /\ WF_x(Next)
-        Recurs == []<>(x = 0)",
+        &format!(
+            r"VARIABLE x
+            Reset == x = {depth} /\ x' = TRUE /\ x < 0
+            Next == Reset \/ x' = (x + 1) % ({depth} + 2)
+            Spec == x = 0 /\ [][Next]_x /\ WF_x(Reset) /\ WF_x(Next)
+            Recurs == []<>(x = 0)"
+        ),
         "SPECIFICATION Spec PROPERTY Recurs",
         LoweringOptions {
             checks_liveness: true,
+            skips_pilot: true,
             ..LoweringOptions::default()
         },
     );
     let (model, mut expansion) = (lowered.get_model(), Expansion::default());
-    let state = get_start_state(&*model);
+    let state = lowered.encode_state(&[Int(depth)]).unwrap();
     model
         .create_expander()
         .expand_states(&state, None, &mut expansion, &mut []);
@@ -386,4 +387,16 @@ fn a_disabled_fair_action_is_compared_with_other_steps() {
         !expansion.failures.is_empty(),
         "the type error is not reported"
     );
+}
+
+#[test]
+fn a_disabled_fair_action_is_compared_with_other_steps() {
+    assert_disabled_fair_action_fails(0);
+    assert_disabled_fair_action_fails(300);
+}
+
+#[test]
+#[should_panic(expected = "the type error is not reported")]
+fn known_issue_a_disabled_fair_action_is_compared_with_unsampled_steps() {
+    assert_disabled_fair_action_fails(100_000);
 }

@@ -17,8 +17,8 @@ IsSmall == Cardinality({p \in 1..8 : count[p] = 4}) < 4
 StaysSmall == <>[](count[1] < 4 \/ count[5] < 3)
 ====";
 
-fn run_searches(config: &str, space: Option<Space>) -> RunResult {
-    let mut spec = RunSpec::new("Late.tla", LATE_VALUES);
+fn run_searches(module: &str, config: &str, space: Option<Space>) -> RunResult {
+    let mut spec = RunSpec::new("Late.tla", module);
     spec.config = Some(SourceFile {
         name: "Late.cfg".into(),
         text: format!("INIT Init NEXT Next CHECK_DEADLOCK FALSE {config}"),
@@ -41,7 +41,7 @@ fn run_searches(config: &str, space: Option<Space>) -> RunResult {
 fn the_counts_and_the_counterexample_do_not_depend_on_the_encoding() {
     for config in ["", "INVARIANT IsSmall", "PROPERTY StaysSmall"] {
         let [flat, sets, automatic] = [Some(Space::Flat), Some(Space::Sets), None].map(|space| {
-            let result = run_searches(config, space);
+            let result = run_searches(LATE_VALUES, config, space);
             let schedule = result.violation.map(|violation| violation.schedule);
             assert_eq!(schedule.is_some(), !config.is_empty());
             (result.states, result.state_digest, schedule)
@@ -49,4 +49,28 @@ fn the_counts_and_the_counterexample_do_not_depend_on_the_encoding() {
         assert_eq!(flat, sets);
         assert_eq!(flat, automatic);
     }
+}
+
+/// In the violating states, `Sell` gives `stock` a value outside the layout of sets.
+#[test]
+#[should_panic(expected = "the transitions of a violation depend on the space")]
+fn known_issue_a_violation_counts_the_steps_that_overflow_the_layout() {
+    let module = r"---- MODULE Late ----
+EXTENDS Integers
+VARIABLES stock, credit
+Init == stock \in 0..100 /\ credit \in 0..100
+Sell == stock > -1000 /\ stock' = stock - 1 /\ credit' = credit
+Spend == credit > 0 /\ credit' = credit - 1 /\ stock' = stock
+Next == Sell \/ Spend
+NoDebt == stock >= 0
+====";
+    let [flat, sets] = [Space::Flat, Space::Sets]
+        .map(|space| run_searches(module, "INVARIANT NoDebt", Some(space)));
+    assert!(flat.violation.is_some() && sets.violation.is_some());
+    assert_eq!((flat.states, sets.states), (10_302, 10_302));
+    assert_eq!(flat.transitions, Some(20_502));
+    assert_eq!(
+        sets.transitions, flat.transitions,
+        "the transitions of a violation depend on the space"
+    );
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::SearchOrder;
 use crate::compressed::Compressed;
-use crate::search::levels::PAGE_LENGTH;
+use crate::search::levels::{PAGE_LENGTH, UNCOMPRESSED_LEVEL_COUNT};
 
 /// Precedes a page where a level has its count. A search ends before a count reaches it.
 const PAGE_MARKER: u128 = u128::MAX;
@@ -153,6 +153,12 @@ pub fn count_ledger_levels(entries: &[LedgerEntry]) -> usize {
         LedgerEntry::Page(_) => PAGE_LENGTH,
     };
     entries.iter().map(count_levels).sum()
+}
+
+/// Whether the last strategy of `entries` logs only whole pages, and none holds the level at `depth`.
+pub fn is_in_unlogged_page(entries: &[LedgerEntry], depth: u32) -> bool {
+    let logged_count = count_ledger_levels(find_current_entries(entries).1);
+    (UNCOMPRESSED_LEVEL_COUNT..=depth as usize).contains(&logged_count)
 }
 
 /// Returns the states that the last strategy of `entries` has found.

@@ -5,7 +5,8 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use fleetcheck_engine::{
-    Coverage, LedgerEntry, Progress, SearchOrder, find_furthest_levels, measure_anonymous_bytes,
+    Coverage, LedgerEntry, Progress, SearchOrder, find_furthest_levels, is_in_unlogged_page,
+    measure_anonymous_bytes,
 };
 use fleetcheck_frontend::StopFlag;
 use itertools::Itertools;
@@ -29,7 +30,7 @@ impl Job {
         reason: String,
     ) -> RunResult {
         let mut result = self.create_incomplete(levels, reason);
-        result.states = RunResult::count_found_states(&self.spec, levels, Some(progress));
+        result.set_found_counts(&self.spec, levels, Some(progress));
         // The ledger of a resumed search is published only after its first round.
         let is_current = result.states == progress.state_count;
         if let Some(coverage) = coverage.filter(|_| is_current && progress.state_count > 0) {
@@ -51,10 +52,28 @@ impl RunResult {
         progress: Option<&Progress>,
     ) -> u128 {
         let logged_count = find_furthest_levels(levels).iter().map(|it| it.count).sum();
-        // In level order, the count is that of the complete levels.
-        let progress = progress.filter(|_| spec.options.select_order() != SearchOrder::Levels);
+        // In level order, the count is that of the logged levels, unless the log lacks their last page.
+        let has_levels = spec.options.select_order() == SearchOrder::Levels;
+        let progress = progress.filter(|it| !has_levels || is_in_unlogged_page(levels, it.depth));
         let live_count = progress.map_or(0, |it| it.state_count);
         (spec.adjustments.orbit_count).unwrap_or(live_count.max(logged_count))
+    }
+
+    /// Sets `states` and `depth`, which are those of `levels` before the call.
+    fn set_found_counts(
+        &mut self,
+        spec: &RunSpec,
+        levels: &[LedgerEntry],
+        progress: Option<&Progress>,
+    ) {
+        let state_count = Self::count_found_states(spec, levels, progress);
+        if let Some(progress) = progress
+            && state_count > self.states
+            && state_count == progress.state_count
+        {
+            self.depth = self.depth.map(|_| progress.depth);
+        }
+        self.states = state_count;
     }
 
     /// Creates the result of a search in other processes that has reached `progress`. It parses the
@@ -68,7 +87,7 @@ impl RunResult {
         has_ended: bool,
     ) -> Self {
         let mut result = Self::create_incomplete(spec, levels, reason);
-        result.states = Self::count_found_states(spec, levels, progress);
+        result.set_found_counts(spec, levels, progress);
         if let Some((model, settings)) = parse_within_limits(spec) {
             let unknown = Progress::default();
             let progress = progress.unwrap_or(&unknown);

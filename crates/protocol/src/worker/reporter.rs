@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use fleetcheck_engine::{EngineError, LedgerEntry, LedgerUpdate, Progress};
+use fleetcheck_engine::{EngineError, LedgerEntry, LedgerUpdate, Progress, is_in_unlogged_page};
 
 use crate::ledger::{copy_ledger_suffix, extend_ledger};
 use crate::message::{RoundCost, RunEpoch, RunUpdate};
@@ -15,6 +15,10 @@ pub struct Reporter {
     sent_level_count: usize,
     /// The length of `ledger` after round 0, in which the members pool what they have.
     inherited_level_count: Option<usize>,
+    /// The depth after round 0.
+    inherited_depth: Option<u32>,
+    /// The depth after the last round, if it exceeds `inherited_depth`.
+    new_depth: Option<u32>,
     round_count: u64,
     levels: Vec<LevelTiming>,
     pub started_at: Duration,
@@ -28,6 +32,8 @@ impl Reporter {
             ledger: ledger.to_vec(),
             sent_level_count: ledger.len(),
             inherited_level_count: None,
+            inherited_depth: None,
+            new_depth: None,
             round_count: 0,
             levels: Vec::new(),
             started_at: now,
@@ -42,6 +48,8 @@ impl Reporter {
     }
 
     pub fn record_round(&mut self, cost: RoundCost, progress: Progress, now: Duration) {
+        let inherited_depth = *self.inherited_depth.get_or_insert(progress.depth);
+        self.new_depth = (progress.depth > inherited_depth).then_some(progress.depth);
         let timing = LevelTiming {
             phase: progress.phase,
             depth: progress.depth,
@@ -69,11 +77,46 @@ impl Reporter {
             run_epoch,
             ledger: copy_ledger_suffix(&self.ledger, first_level),
             has_new_level: is_simulating
+                || (self.new_depth).is_some_and(|depth| is_in_unlogged_page(&self.ledger, depth))
                 || self
                     .inherited_level_count
                     .is_some_and(|count| self.ledger.len() > count),
             progress,
             levels: std::mem::take(&mut self.levels),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns `has_new_level` after rounds that end at `depths` and add no entry to the log.
+    fn list_new_level_flags(logged_count: usize, depths: [u32; 3]) -> [bool; 3] {
+        let ledger = vec![LedgerEntry::Level(Default::default()); logged_count];
+        let mut reporter = Reporter::new(&ledger, 2, Duration::ZERO);
+        depths.map(|depth| {
+            let progress = Progress {
+                depth,
+                ..Progress::default()
+            };
+            reporter.record_round(RoundCost::default(), progress.clone(), Duration::ZERO);
+            let empty_update = copy_ledger_suffix(&ledger, logged_count);
+            reporter.record_levels(&empty_update).unwrap();
+            let run_epoch = RunEpoch { run: 1, epoch: 1 };
+            reporter.take_update(run_epoch, progress).has_new_level
+        })
+    }
+
+    #[test]
+    fn a_level_is_new_before_its_page_is_logged() {
+        let flags = list_new_level_flags(32_768, [32_800, 32_800, 32_801]);
+        assert_eq!(flags, [false, false, true]);
+    }
+
+    #[test]
+    fn a_recomputed_level_of_the_log_is_not_new() {
+        let flags = list_new_level_flags(32_768, [0, 32_767, 32_768]);
+        assert_eq!(flags, [false, false, true]);
     }
 }

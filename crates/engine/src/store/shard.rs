@@ -254,8 +254,9 @@ impl<S: StateSpace> Shard<S> {
         let (space, mut entries, mut level) = (Arc::clone(&self.space), Vec::new(), None);
         loop {
             space.get_compiled().check_abort()?;
-            let header = self.history.load_chunk(&*space, context, &mut entries)?;
+            // A table that is rebuilt from the history must not include the next chunk.
             let mut table = self.take_table(context)?;
+            let header = self.history.load_chunk(&*space, context, &mut entries)?;
             space.insert_entries(context, &mut table, &entries)?;
             let inserted = space.close_level(context, &mut table, true)?;
             self.table = Some(table);

@@ -391,6 +391,22 @@ fn a_deep_search_looks_its_old_states_up_on_disk() {
 }
 
 #[test]
+fn a_deep_search_restores_its_checkpoint_beyond_the_first_archive_generation() {
+    let mut problem = create_problem(DEEP_MODEL, create_plain_problem().tuning);
+    (problem.tuning.widening_threshold, problem.full_width) = (Some(u64::MAX), false);
+    let expected = search_alone(&problem);
+    problem.hooks.spill_threshold = Some(0);
+    let mut cluster = Cluster::new(&problem, 1);
+    cluster.run_levels(1000);
+    cluster.members[0].engine.clear_checkpoint_interval();
+    cluster.run_round().unwrap();
+    cluster.restart_members();
+    cluster.expect_result(&expected);
+    let rebuilt_count = cluster.count_rounds("rebuilding");
+    assert!(rebuilt_count <= 1, "{rebuilt_count} levels were rebuilt");
+}
+
+#[test]
 fn a_memory_limit_below_the_charged_bytes_names_the_memory() {
     let mut cluster = Cluster::new(&create_plain_problem(), 0);
     cluster.add_member(|resources| resources.memory_limit = 1);

@@ -134,6 +134,7 @@ pub fn list_model_paths(spec: &RunSpec) -> impl Iterator<Item = &Path> {
 
 /// As [`list_model_paths`], for a saved run. A result does not name the imported modules, so every
 /// module in the directories that were searched counts. So do those of `outputs` that may be sources.
+/// The caller validates `outputs` first: `missing/../model.m` resolves only once that has created `missing`.
 pub fn list_source_paths<'a>(
     result: &'a RunResult,
     outputs: impl Iterator<Item = &'a Path>,

@@ -216,10 +216,11 @@ pub trait Encoding: Send + Sync {
     }
 
     /// Returns what the model prints through `max_depth`, and in the last step of `path`. With
-    /// `has_failed`, that step starts in the last state.
+    /// `has_failed`, that step starts in the last state. After `timeout`, only that step is evaluated.
     fn collect_printed_text(
         &self,
         _max_depth: usize,
+        _timeout: std::time::Duration,
         _path: &[Vec<u64>],
         _has_failed: bool,
         _stop: &StopFlag,

@@ -1,6 +1,7 @@
 //! Converts the engine's summary into the result of a run.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use fleetcheck_engine::{Counterexample, Space, Summary, ViolationKind};
 use fleetcheck_frontend::{Notation, PrintedText, SetLayout};
@@ -15,6 +16,9 @@ use crate::spec::OrbitFacts;
 use crate::{
     Adjustments, Binding, Job, JobError, PropertyKind, RuleCoverage, RunResult, Verdict, Violation,
 };
+
+/// Limits the search for `Print` output in a simulation, where it delays the walks.
+const SIMULATION_PRINT_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Job {
     /// Creates the result of a finished search. Replays its counterexample with the interpreter.
@@ -163,7 +167,8 @@ impl Job {
             _ => (depth_limit.map(|it| it as usize), &[][..], false),
         };
         let (encoding, max_depth) = (&self.compiled.encoding, max_depth.unwrap_or(usize::MAX));
-        Some(encoding.collect_printed_text(max_depth, path, has_failed, &self.stop))
+        let timeout = (options.simulation).map_or(Duration::MAX, |_| SIMULATION_PRINT_TIMEOUT);
+        Some(encoding.collect_printed_text(max_depth, timeout, path, has_failed, &self.stop))
             .filter(|text| *text != PrintedText::default())
     }
 

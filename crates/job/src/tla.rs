@@ -197,6 +197,7 @@ impl Encoding for TlaEncoding {
     fn collect_printed_text(
         &self,
         max_depth: usize,
+        timeout: std::time::Duration,
         path: &[Vec<u64>],
         has_failed: bool,
         stop: &StopFlag,
@@ -206,6 +207,7 @@ impl Encoding for TlaEncoding {
         let may_print_later = || is_print_sampled(&self.checked.specification, stop);
         (self.checked).collect_printed_text(
             max_depth,
+            timeout,
             (&last_states, has_failed),
             &may_print_later,
             stop,

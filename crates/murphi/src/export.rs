@@ -9,7 +9,8 @@ use itertools::Itertools;
 use crate::TypedModel;
 use crate::syntax::{ast, parse_items, tokenize_source};
 use crate::typed::{
-    Domain, Expression, ExpressionKind, Quantifier, Span, Statement, StatementKind, VariableKind,
+    Call, Domain, Expression, ExpressionKind, Quantifier, Span, Statement, StatementKind,
+    VariableId, VariableKind,
 };
 
 /// A guard copies its bounds, so the text grows exponentially with the depth of guarded bounds.
@@ -58,8 +59,8 @@ struct Exporter<'m> {
     visited_spans: HashSet<Span>,
     /// The bounds of intervals whose text is replaced.
     replaced_spans: HashSet<Span>,
-    /// The functions that may write a variable of the state or of their caller.
-    writing_functions: HashSet<usize>,
+    /// For each function, the global variables and `var` parameters that it may write.
+    function_writes: Vec<HashSet<VariableId>>,
     /// The number of bounds around the text that is rewritten.
     bound_depth: usize,
 }
@@ -71,7 +72,7 @@ impl<'m> Exporter<'m> {
             edits: Vec::new(),
             visited_spans: HashSet::new(),
             replaced_spans: HashSet::new(),
-            writing_functions: HashSet::new(),
+            function_writes: vec![HashSet::new(); model.functions.len()],
             bound_depth: 0,
         }
     }
@@ -158,8 +159,14 @@ impl<'m> Exporter<'m> {
     fn rewrite_code(&mut self) {
         let model = self.model;
         for (index, function) in model.functions.iter().enumerate() {
-            if self.may_write(&function.body) {
-                self.writing_functions.insert(index);
+            // A recursive call can permute the parameters, so this iterates to a fixed point.
+            loop {
+                let mut writes = self.collect_block_writes(&function.body);
+                writes.retain(|&id| model.variables[id].kind != VariableKind::Local);
+                if writes == self.function_writes[index] {
+                    break;
+                }
+                self.function_writes[index] = writes;
             }
             self.rewrite_block(&function.body);
         }
@@ -186,27 +193,51 @@ impl<'m> Exporter<'m> {
         }
     }
 
-    /// Whether `block` may write a variable that is not local.
-    fn may_write(&self, block: &[Statement]) -> bool {
-        use StatementKind::{Assign, Call, Clear, Undefine};
-        block.iter().any(|Statement { kind, .. }| {
+    /// Returns the variables that `block` may write, with its own aliases resolved.
+    fn collect_block_writes(&self, block: &[Statement]) -> HashSet<VariableId> {
+        use StatementKind::{Alias, Assign, Call, Clear, Undefine};
+        let mut writes = HashSet::new();
+        for Statement { kind, .. } in block {
             let (expressions, blocks) = kind.list_parts();
-            let is_write = match kind {
-                Assign { target, .. } | Clear(target) | Undefine(target) => (target
-                    .find_variable())
-                .is_none_or(|id| self.model.variables[id].kind != VariableKind::Local),
-                Call(call) => self.writing_functions.contains(&call.function),
-                _ => false,
-            };
-            is_write
-                || expressions.into_iter().any(|it| self.has_writing_call(it))
-                || blocks.into_iter().any(|it| self.may_write(it))
-        })
+            writes.extend((expressions.into_iter()).flat_map(|it| self.list_expression_writes(it)));
+            writes.extend((blocks.into_iter()).flat_map(|it| self.collect_block_writes(it)));
+            match kind {
+                Assign { target, .. } | Clear(target) | Undefine(target) => {
+                    writes.extend(target.find_variable());
+                }
+                Call(call) => writes.extend(self.list_call_writes(call)),
+                Alias { aliases, .. } => {
+                    for alias in aliases.iter().rev() {
+                        if writes.remove(&alias.variable) {
+                            writes.extend(alias.value.find_variable());
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+        writes
     }
 
-    fn has_writing_call(&self, expression: &Expression) -> bool {
-        matches!(&expression.kind, ExpressionKind::Call(call) if self.writing_functions.contains(&call.function))
-            || (expression.kind.list_operands().into_iter()).any(|it| self.has_writing_call(it))
+    fn list_expression_writes(&self, expression: &Expression) -> Vec<VariableId> {
+        let mut writes = match &expression.kind {
+            ExpressionKind::Call(call) => self.list_call_writes(call),
+            _ => Vec::new(),
+        };
+        let operands = expression.kind.list_operands().into_iter();
+        writes.extend(operands.flat_map(|it| self.list_expression_writes(it)));
+        writes
+    }
+
+    /// Returns the variables that the function of `call` may write, with arguments for its parameters.
+    fn list_call_writes(&self, call: &Call) -> Vec<VariableId> {
+        let parameters = &self.model.functions[call.function].parameters;
+        let resolve_variable = |id: &VariableId| match parameters.iter().position(|it| it == id) {
+            Some(index) => call.arguments[index].find_variable(),
+            None => Some(*id),
+        };
+        let writes = self.function_writes[call.function].iter();
+        writes.filter_map(resolve_variable).collect()
     }
 
     fn rewrite_block(&mut self, block: &[Statement]) {
@@ -263,7 +294,7 @@ impl<'m> Exporter<'m> {
         let bounds =
             get_stepped_bounds(quantifier).filter(|_| self.bound_depth <= MAX_BOUND_DEPTH)?;
         // The condition would repeat the write, and an expression has no aliases to avoid that.
-        if bounds.iter().any(|it| self.has_writing_call(it)) {
+        if (bounds.iter()).any(|it| !self.list_expression_writes(it).is_empty()) {
             return None;
         }
         let texts = bounds.map(|bound| format!("({})", self.format_bound(bound)));
@@ -273,7 +304,7 @@ impl<'m> Exporter<'m> {
     /// Returns the rewritten text of `bound` on one line.
     fn format_bound(&self, bound: &Expression) -> String {
         let mut exporter = Self {
-            writing_functions: self.writing_functions.clone(),
+            function_writes: self.function_writes.clone(),
             bound_depth: self.bound_depth + 1,
             ..Self::new(self.model)
         };

@@ -30,6 +30,7 @@ pub struct ReportArguments {
 pub fn run_report(arguments: &ReportArguments) -> Result<ExitStatus> {
     let ReportArguments { run, output, log } = arguments;
     let result = run.load_result(log)?;
+    output.validate_paths(&[])?;
     let sources = list_source_paths(&result, output.list_paths());
     let mut inputs = Vec::from_iter(sources.iter().map(PathBuf::as_path));
     let source = match run {

@@ -52,6 +52,19 @@ fn simulation_prints_with_and_without_a_violation() {
 }
 
 #[test]
+fn print_does_not_delay_a_simulation_with_a_slow_invariant() {
+    let sandbox = Sandbox::new("");
+    let body = r"INSTANCE FiniteSets
+VARIABLE x
+Init == x = 0
+Next == \E i \in 1..5 : x' = x + i /\ (x < 0 => PrintT(x))
+Small == Cardinality((1..(600000 + x)) \cup {0}) < 600010";
+    sandbox.write_module("Main", body);
+    sandbox.write_file("Main.cfg", "INIT Init NEXT Next INVARIANT Small");
+    sandbox.run_command("simulate Main.tla --deadline 30s", 1);
+}
+
+#[test]
 fn reader_of_an_incomplete_run_does_not_evaluate_a_large_constant() {
     let definitions = r"CONSTANT Routes
 AllRoutes == [source \in 1..3000 |-> [target \in 1..3000 |-> <<source, target>>]]";
@@ -106,6 +119,9 @@ fn exported_quantifier_evaluates_a_writing_bound_once() {
 fn assert_quantifier_is_guarded(statement: &str) {
     let sandbox = Sandbox::new(format!(
         "var x: 0..9; function take(): 0..9; begin x := 0; return 1; end;
+        procedure reset(var value: 0..9); begin value := 1; end;
+        function call_reset(): 0..9; var n: 0..9; begin reset(n); return n; end;
+        function write_alias(): 0..9; var n: 0..9; begin alias m: n do m := 1; end; return n; end;
         startstate begin {statement} end; invariant x = 1;"
     ));
     let exported = sandbox.run_command("export model.m", 0).stdout;
@@ -113,6 +129,15 @@ fn assert_quantifier_is_guarded(statement: &str) {
     assert_eq!(guard_count, exported.matches("exists").count(), "unguarded");
     sandbox.write_file("model.m", exported);
     sandbox.check_model("--deadlock off", 0);
+}
+
+#[test]
+fn exported_quantifier_whose_bound_writes_only_local_variables_is_guarded() {
+    for function in ["call_reset", "write_alias"] {
+        assert_quantifier_is_guarded(&format!(
+            "x := exists j := 2 to {function}() by 1 do true end ? 2 : 1;"
+        ));
+    }
 }
 
 #[test]

@@ -94,6 +94,8 @@ fn output_cannot_replace_a_source_of_a_run_from_another_directory() {
             (1, "symbolic", 2),
             (2, "../model.m", 2),
             (2, "hard", 2),
+            (1, "missing-1/../../Base.tla", 2),
+            (2, "missing-2/../../model.m", 2),
             (2, "run.html", 0),
         ] {
             let arguments = format!("{name} {run_id} --data-dir ../data --report {path}");

@@ -2,6 +2,7 @@
 //! first of them in TLC's order.
 
 use std::cell::LazyCell;
+use std::time::{Duration, Instant};
 
 use fleetcheck_frontend::{PrintedText, StopFlag};
 use indexmap::IndexMap;
@@ -77,7 +78,13 @@ impl Printer<'_> {
     }
 
     /// Evaluates the states through `max_depth`. Returns their number if a limit left some out.
-    fn search_states(&self, max_depth: usize, may_print_later: &dyn Fn() -> bool) -> Option<usize> {
+    fn search_states(
+        &self,
+        max_depth: usize,
+        timeout: Duration,
+        may_print_later: &dyn Fn() -> bool,
+    ) -> Option<usize> {
+        let start_time = Instant::now();
         let line_count = self.interpreter.count_output_lines();
         let is_silent = LazyCell::new(|| {
             self.interpreter.count_output_lines() == line_count && !may_print_later()
@@ -93,6 +100,7 @@ impl Printer<'_> {
                 if step_count > MAX_STEP_COUNT
                     || step_count > MAX_SILENT_STEP_COUNT && *is_silent
                     || self.interpreter.is_output_full()
+                    || start_time.elapsed() > timeout
                 {
                     return Some(states.len());
                 }
@@ -111,9 +119,11 @@ impl CheckedSpecification {
     /// Returns what the assumptions and the states through `max_depth` print, and then the last
     /// step of `path`, which leads to a violation. With `has_failed`, that step has no successor.
     /// The lines of [`Self::check_postconditions`] come last. [`Self::check_assumptions`] must have succeeded.
+    /// After `timeout`, only the step of `path` is evaluated.
     pub fn collect_printed_text(
         &self,
         max_depth: usize,
+        timeout: Duration,
         (path, has_failed): (&[State], bool),
         may_print_later: &dyn Fn() -> bool,
         stop: &StopFlag,
@@ -158,7 +168,7 @@ impl CheckedSpecification {
         );
         let has_print = specification.find_used_node(formulas, is_print).is_some();
         let state_count = has_print
-            .then(|| printer.search_states(max_depth, may_print_later))
+            .then(|| printer.search_states(max_depth, timeout, may_print_later))
             .flatten();
         let mut lines = printer.interpreter.take_output();
         if let Some((last, others)) = path.split_last().filter(|_| has_print) {

@@ -239,12 +239,7 @@ pub fn assert_same_result(result: &Value, expected: &Value) {
         assert_eq!(result[field], expected[field], "{field}");
     }
     let worker_states = list_worker_states(result);
-    // Timing selects the plan, and one with few cores can leave a worker without any.
-    let is_on_sets = result["execution"]["space"] == "sets";
-    assert!(
-        is_on_sets || !worker_states.contains(&0),
-        "{worker_states:?}"
-    );
+    assert!(!worker_states.contains(&0), "{worker_states:?}");
     assert_eq!(worker_states.iter().sum::<u64>(), result["states"]);
 }
 

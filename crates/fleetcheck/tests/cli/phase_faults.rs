@@ -145,6 +145,12 @@ fn killing_workers_during_the_liveness_phase_of_tla_on_sets_changes_nothing() {
     for (scans_outbox, exit_code, faults) in [("TRUE", 0, &faults[..2]), ("FALSE", 1, &faults[..])]
     {
         let sandbox = Sandbox::new("");
+        // Timing would select the plan, and one with few cores leaves a worker without states.
+        let plan = match exit_code {
+            0 => include_str!("../fixtures/delivery-plan.json"),
+            _ => include_str!("../fixtures/delivery-without-scan-plan.json"),
+        };
+        sandbox.write_file("plan.json", plan);
         let arguments = format!(
             "{} --const ScanOutbox={scans_outbox}",
             write_delivery(&sandbox)

@@ -143,6 +143,8 @@ fn killing_a_worker_that_holds_two_million_unexpanded_states_changes_nothing() {
     let expected = sandbox.check_model(options, 0);
     assert_eq!(expected["level_counts"][3], 4_913_000);
     let cluster = TestCluster::start(&sandbox, 2);
+    // The pauses of `step_run_until` would move shards off the worker that must hold half of the states.
+    let options = &format!("{options} --tuning ignore_speeds=true");
     let (run, faulty_worker) = (cluster.submit_run(options), cluster.workers[1]);
     let status = cluster.step_run_until(faulty_worker, |run| run.progress.depth >= 4);
     let progress = status.live.run.unwrap().progress;

@@ -101,6 +101,26 @@ fn a_run_that_lost_its_memory_waits_for_the_workers() {
 }
 
 #[test]
+fn a_run_without_enough_memory_ends_once_its_lost_worker_is_removed() {
+    let workload = SyntheticWorkload {
+        min_member_count: 6,
+        ..create_workload(6, 0.5)
+    };
+    let mut world = run_workload(6, workload, [(10, create_crash(0))]);
+    assert_eq!(world.runs[&1].saved_outcome, None);
+    for leader in world.leaders.values_mut() {
+        leader
+            .scheduler
+            .set_nodes((1..6).collect(), Default::default());
+    }
+    world.run_until(world.now + SECOND * 20);
+    assert!(matches!(
+        world.runs[&1].saved_outcome,
+        Some(Outcome::Exhausted(_))
+    ));
+}
+
+#[test]
 fn a_run_without_enough_memory_ends_only_after_it_has_had_every_worker() {
     let outage = vec![(10, create_crash(0)), (1000, create_start(0))];
     for (min_member_count, faults, expected_seconds) in [

@@ -132,12 +132,17 @@ impl World {
         // The growth of visited sets draws from the generator of this thread.
         fastrand::seed(scenario.seed);
         let mut world = Self::new(scenario);
-        while world.unfinished_count > 0 && world.now < world.scenario.deadline {
-            let ((time, _), event) = world.events.pop_first().expect("ticks never end");
-            world.now = time;
-            world.handle_event(event);
-        }
+        world.run_until(world.scenario.deadline);
         world
+    }
+
+    /// Handles events until `deadline`, or until every run has ended.
+    pub fn run_until(&mut self, deadline: Duration) {
+        while self.unfinished_count > 0 && self.now < deadline {
+            let ((time, _), event) = self.events.pop_first().expect("ticks never end");
+            self.now = time;
+            self.handle_event(event);
+        }
     }
 
     fn new(scenario: Scenario) -> Self {

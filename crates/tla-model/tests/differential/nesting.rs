@@ -204,9 +204,9 @@ fn nested_specifications_agree_with_the_interpreter() {
 
 /// `FLEETCHECK_TEST_SEEDS=START..END` selects other seeds.
 #[test]
-#[ignore = "takes a minute"]
+#[ignore = "takes minutes"]
 fn many_nested_specifications_agree_with_the_interpreter() {
-    let seeds = std::env::var("FLEETCHECK_TEST_SEEDS").unwrap_or("90..300".to_owned());
+    let seeds = std::env::var("FLEETCHECK_TEST_SEEDS").unwrap_or("90..600".to_owned());
     let (start, end) = seeds.split_once("..").unwrap();
     compare_seeds(start.parse().unwrap()..end.parse().unwrap());
 }

@@ -85,7 +85,7 @@ fn a_run_that_exhausts_its_memory_beside_another_is_repeated_alone() {
     let cluster = TestCluster::start(&sandbox, 1);
     let other = cluster.submit_run("");
     wait_until(|| count_members(&cluster, other) == 1);
-    let limited = cluster.run_command("submit model.m --memory-limit 1KiB", 0)["run_id"].as_u64();
+    let limited = cluster.run_command("submit model.m --memory-limit 32KiB", 0)["run_id"].as_u64();
     wait_until(|| {
         let mut events = cluster.get_status().live.events.into_iter();
         events.any(|event| event.run == limited && event.kind == EventKind::RunSuspended)
@@ -94,6 +94,8 @@ fn a_run_that_exhausts_its_memory_beside_another_is_repeated_alone() {
         cluster.run_command(&format!("status {other}"), 3)["phase"],
         "running"
     );
+    let state_count = cluster.run_command("runs", 0)[0]["states"].as_u64();
+    assert!(state_count > Some(0), "the search had not started");
     cluster.cancel_run(other);
     let result = cluster.wait_for_result(limited.unwrap(), 3);
     assert_contains(result["incomplete_reason"].as_str().unwrap(), "memory");

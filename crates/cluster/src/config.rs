@@ -146,6 +146,13 @@ impl ClusterConfig {
         Ok(file.removed_nodes)
     }
 
+    /// Whether an earlier version of the cluster file listed node `first` but not yet node `second`.
+    pub fn is_added_before(&self, first: NodeId, second: NodeId) -> Result<bool> {
+        let initial_count = ClusterFile::read(&self.path)?.initial_node_count;
+        let mut node_counts = self.generation.iter_node_counts().chain(initial_count);
+        Ok(node_counts.any(|count| (first + 1..=second).contains(&(count as NodeId))))
+    }
+
     /// Records in the cluster file that `generation` is settled, that it has `nodes`, and that
     /// `removed_nodes` are removed. A file with a conflicting generation stays as it is.
     pub fn record_change(
@@ -175,6 +182,7 @@ impl ClusterConfig {
                     .iter()
                     .all(|listed| listed.address != node.address)
             {
+                file.initial_node_count.get_or_insert(file.nodes.len());
                 file.nodes.push(node);
             }
         })

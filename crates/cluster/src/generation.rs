@@ -20,7 +20,12 @@ impl Generation {
 
     /// Returns the highest node id plus one, or 0 if the last id does not hold it.
     pub(crate) fn get_node_count(&self) -> usize {
-        self.0.last().map_or(0, |id| (id >> 32) as usize)
+        self.iter_node_counts().next_back().unwrap_or(0)
+    }
+
+    /// Returns the node count after each change.
+    pub(crate) fn iter_node_counts(&self) -> impl DoubleEndedIterator<Item = usize> {
+        self.0.iter().map(|id| (id >> 32) as usize)
     }
 
     /// Whether a cluster file with `node_count` nodes is known to list every node of this generation.

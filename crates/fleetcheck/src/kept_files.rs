@@ -41,7 +41,7 @@ fn classify_path(path: &Path) -> Option<&'static str> {
         "ca.pem" | "ca-key.pem" | "node.pem" | "client.pem" => "a credential",
         name if name.starts_with("node-") && name.ends_with(".pem") => "a credential",
         "nodes.json" => "the list of a local cluster's processes",
-        "node.log" | "log.reserve" if is_in_data_directory(path) => "a file of a node",
+        "node.log" | "log.reserve" | "log.used" if is_in_data_directory(path) => "a file of a node",
         _ if path.ancestors().any(is_run_directory) => "the segments of a run",
         _ if path.ancestors().any(is_plan_directory) => "search plans",
         _ => return None,

@@ -16,7 +16,7 @@ use crate::{Generation, NodeId};
 
 pub const FORMAT_VERSION: u32 = 2;
 
-/// Version 1 lacks `node_count` and `removed_nodes`.
+/// Version 1 lacks `node_count`, `initial_node_count` and `removed_nodes`.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterFile {
@@ -26,6 +26,8 @@ pub struct ClusterFile {
     pub generation: Generation,
     /// Without it, a file that is truncated after a node would describe a smaller cluster.
     node_count: Option<usize>,
+    /// The number of nodes before the first one was appended to this file.
+    pub initial_node_count: Option<usize>,
     #[serde(default)]
     pub removed_nodes: BTreeSet<NodeId>,
     pub nodes: Vec<NodeConfig>,
@@ -39,6 +41,7 @@ impl From<ClusterConfig> for ClusterFile {
             voters: config.voters,
             generation: config.generation,
             node_count: Some(config.nodes.len()),
+            initial_node_count: None,
             removed_nodes: BTreeSet::new(),
             nodes: config.nodes,
         }
@@ -156,6 +159,7 @@ pub fn write_file_atomically(path: &Path, content: &[u8]) -> Result<()> {
 
 /// The new file has the mode of `previous`, and its group and owner as far as this user may set them.
 /// Only the owner of the directory may take a file from a user who may then be unable to read it.
+/// Any other user overwrites it in place.
 fn replace_file(path: &Path, content: &[u8], previous: Option<&Metadata>) -> Result<()> {
     let directory = path.with_file_name(".");
     let mut file = tempfile::NamedTempFile::new_in(&directory)?;
@@ -166,13 +170,24 @@ fn replace_file(path: &Path, content: &[u8], previous: Option<&Metadata>) -> Res
         _ = fchown(&file, Some(previous.uid()), None);
         let owner = file.as_file().metadata()?.uid();
         let stays_readable = [0, owner].contains(&previous.uid()) || previous.mode() & 0o004 != 0;
-        ensure!(
-            stays_readable || directory.metadata()?.uid() == owner,
-            "its owner, user {}, could lose access to it",
-            previous.uid()
-        );
+        if !stays_readable && directory.metadata()?.uid() != owner {
+            return overwrite_file(path, content).with_context(|| {
+                format!(
+                    "its owner, user {}, could lose access to it; repeat the command as that user",
+                    previous.uid()
+                )
+            });
+        }
     }
     file.as_file().sync_all()?;
     file.persist(path)?;
     Ok(File::open(directory)?.sync_all()?)
+}
+
+/// Keeps the inode of `path`, and so its owner. It is not atomic.
+fn overwrite_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    file.write_all(content)?;
+    file.set_len(content.len() as u64)?;
+    file.sync_all()
 }

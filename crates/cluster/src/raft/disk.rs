@@ -18,6 +18,8 @@ struct Progress {
     unfinished_count: usize,
     /// When the first of the unfinished tasks began.
     started_at: Option<Instant>,
+    /// The durations of the last two tasks that appended entries.
+    append_times: [Duration; 2],
 }
 
 #[derive(Clone)]
@@ -72,6 +74,23 @@ impl Disk {
     /// Returns the time for which the current task has been running.
     pub fn get_task_time(&self) -> Duration {
         (self.progress.lock().started_at).map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
+    /// Records the duration of the current task, which has appended entries.
+    pub(super) fn record_append_time(&self) {
+        let time = self.get_task_time();
+        let times = &mut self.progress.lock().append_times;
+        *times = [times[1], time];
+    }
+
+    /// Returns the shorter duration of the last two appends, so that one outlier has no effect.
+    pub(super) fn get_append_time(&self) -> Duration {
+        let [first, second] = self.progress.lock().append_times;
+        first.min(second)
+    }
+
+    pub(super) fn clear_append_times(&self) {
+        self.progress.lock().append_times = Default::default();
     }
 
     /// Queues `task` behind all earlier tasks.

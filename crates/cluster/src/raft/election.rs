@@ -1,5 +1,5 @@
 //! What a node does without a leader: a voter campaigns, and any other node looks for one, unless a
-//! candidate finds that it has the longest log.
+//! candidate finds that it has the longest log, or it finds a voter whose log is outdated.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,6 +27,8 @@ use crate::log::Leader;
 
 /// The number of nodes that a node without a vote asks for the leader at a time.
 const SAMPLE_SIZE: usize = 3;
+/// A node without a vote leaves the election to the voters for this many failure timeouts.
+const LEARNER_DELAY_FACTOR: u32 = 4;
 
 pub struct Elections {
     replica: Arc<Replica>,
@@ -167,6 +169,7 @@ impl Elections {
             eligible_nodes: self.replica.config.voters.select_nodes(membership.nodes()),
             positions: BTreeMap::from([(self.replica.node_id, own)]),
             has_loading_node: false,
+            is_backup: self.replica.is_backup(),
         };
         let nodes = membership
             .nodes()
@@ -293,17 +296,33 @@ impl Elections {
             let request = Request::Poll {
                 candidate_log: None,
             };
-            self.replica
-                .call_directly(node_id, &node.address, request)
-                .await
+            let call = self.replica.call_directly(node_id, &node.address, request);
+            (node.role, call.await)
         };
         let mut answers: FuturesUnordered<_> = sample.into_iter().map(ask_node).collect();
-        while let Some(answer) = answers.next().await {
-            if let Some(Reply::Position(Position { leader, .. })) = answer
-                && leader.is_some()
+        let own = self.replica.get_position();
+        let mut has_outdated_voter = false;
+        while let Some((role, answer)) = answers.next().await {
+            if let Some(Reply::Position(Position {
+                leader,
+                generations,
+                ..
+            })) = answer
             {
-                return leader;
+                let is_outdated = generations.is_outdated_by(&own.generations);
+                if leader.is_some() {
+                    if is_outdated {
+                        self.report_wait(WaitCause::OutdatedLeader, &[]);
+                    }
+                    return leader;
+                }
+                has_outdated_voter |= is_outdated && self.replica.config.voters.includes(role);
             }
+        }
+        // A voter with an outdated log never polls, so it would never ask this node to campaign.
+        let delay = LEARNER_DELAY_FACTOR * self.replica.timing.get_failure_timeout();
+        if has_outdated_voter && own.may_lead && own.leaderless_time > delay {
+            self.request_campaign();
         }
         None
     }

@@ -56,10 +56,12 @@ async fn update_own_leadership(replica: &Replica, metrics: &RaftMetrics<Types>, 
     };
     let resigned_vote = &replica.transport.resigned_vote;
     let has_quorum = quorum_silence <= 3 * replica.timing.get_failure_timeout();
-    if (!has_quorum || replica.is_disk_stalled() && !is_only_voter)
+    let is_disk_slow = replica.is_disk_stalled() || replica.is_disk_slower_than_quorum();
+    if (!has_quorum || is_disk_slow && !is_only_voter)
         && resigned_vote.lock().replace(metrics.vote) != Some(metrics.vote)
     {
-        let disk_delay = replica.disk.get_task_time();
+        let disk_delay = (replica.disk.get_task_time()).max(replica.disk.get_append_time());
+        replica.disk.clear_append_times();
         match has_quorum {
             true => tracing::warn!(?disk_delay, "stepping down because the disk has stalled"),
             false => tracing::warn!(?quorum_silence, "stepping down without a quorum"),

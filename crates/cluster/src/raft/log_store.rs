@@ -235,16 +235,13 @@ impl RaftLogStorage<Types> for LogStore {
         if pending.callbacks.len() > 1 {
             return Ok(());
         }
-        let (tail, pending, history) = (
-            self.tail.clone(),
-            self.pending.clone(),
-            self.disk.history.clone(),
-        );
+        let (tail, pending, disk) = (self.tail.clone(), self.pending.clone(), self.disk.clone());
         self.disk.spawn_task(move |store| {
             // Read first, so that it covers no entry after `rows`.
-            let committed_length = history.get_content().committed_length;
+            let committed_length = disk.history.get_content().committed_length;
             let PendingAppends { rows, callbacks } = std::mem::take(&mut *pending.lock());
             let result = write_entries(store, &rows, committed_length);
+            disk.record_append_time();
             if let (Ok(()), Some(&(first_index, _))) = (&result, rows.first()) {
                 trim_tail(&mut tail.lock(), first_index);
             }

@@ -1,6 +1,7 @@
 //! A member of the replicated log, built on openraft.
 
 mod admission;
+mod backup;
 mod compaction;
 mod copies;
 mod disk;
@@ -122,6 +123,7 @@ impl LogMember {
             error = replica.disk.wait_for_failure() => error,
             error = self.fence.track_generations(&self.membership) => error,
             error = track_leadership(replica) => error,
+            error = backup::mark_log_as_used(replica) => error,
             error = self.elections.run_elections() => error,
             error = replica.transport.issuer.admit_nodes(&replica.raft) => error,
             error = self.membership.maintain_membership() => error,

@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::admission::{Gate, Issuer};
+use super::backup::has_marker;
 use super::disk::Disk;
 use super::generation::OutdatedLog;
 use super::history::LogSummary;
@@ -30,6 +31,8 @@ use crate::{Generation, NodeId};
 
 /// A disk that completes no task in this many failure timeouts has stalled.
 const DISK_STALL_FACTOR: u32 = 4;
+/// A leader with a slow disk steps down for followers that are this many times as fast.
+const SLOW_DISK_FACTOR: u32 = 4;
 
 fn create_raft_config(timing: &Timing, node_count: usize) -> Result<openraft::Config> {
     let lease_ms = timing.lease.as_millis() as u64;
@@ -66,6 +69,8 @@ pub struct Replica {
     pub leadership: Leadership,
     /// Once this is set, the member answers no request and stops.
     pub replacement_cause: watch::Sender<Option<OutdatedLog>>,
+    /// This process started on a log without a marker file. See the `backup` module.
+    is_restored: bool,
     /// When the last successful confirmation of this node's leadership began.
     confirmed_at: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -92,6 +97,7 @@ impl Replica {
                 settled: config.generation.clone(),
             }),
             low_disk_nodes: Mutex::default(),
+            append_times: Mutex::default(),
             resigned_vote: Mutex::default(),
             disk: disk.clone(),
             timing: timing.clone(),
@@ -108,7 +114,9 @@ impl Replica {
         // The metrics describe the stored log only once openraft's task has handled a request.
         raft.with_raft_state(|_| ()).await?;
         _ = disk.history.raft.set(raft.clone());
+        let has_log = raft.data_metrics().borrow_watched().last_log.is_some();
         Ok(Self {
+            is_restored: has_log && !has_marker(&disk.store)?,
             node_id,
             config,
             raft,
@@ -177,6 +185,28 @@ impl Replica {
 
     pub fn is_disk_stalled(&self) -> bool {
         self.disk.get_task_time() > DISK_STALL_FACTOR * self.timing.get_failure_timeout()
+    }
+
+    /// Whether this leader's disk is slow, and a majority of the voters stores entries much faster.
+    pub fn is_disk_slower_than_quorum(&self) -> bool {
+        let own_time = self.disk.get_append_time();
+        if own_time <= self.timing.get_failure_timeout() {
+            return false;
+        }
+        let membership = self.get_membership();
+        let times = self.transport.append_times.lock();
+        let is_faster = |node: &&NodeId| {
+            times
+                .get(node)
+                .is_some_and(|&time| SLOW_DISK_FACTOR * time < own_time)
+        };
+        (membership.membership().get_joint_config().iter())
+            .all(|voters| voters.iter().filter(is_faster).count() > voters.len() / 2)
+    }
+
+    /// Whether the log is a restored backup that has not been admitted yet.
+    pub fn is_backup(&self) -> bool {
+        self.is_restored && !self.gate.is_admitted()
     }
 
     /// Stops the member, so that its log is renamed and replaced by an empty one.

@@ -135,12 +135,15 @@ impl LogService {
         }
         match request {
             // Only a leader that knows the sender's generation may refuse it.
-            Request::Announce(..) if own.is_outdated_by(sender) => None,
+            Request::Announce(node_id, _) if own.is_outdated_by(sender) => {
+                self.fence.record_announcement(*node_id, sender);
+                None
+            }
             Request::Announce(..) => self.answer_request(request, None).await,
             Request::Poll {
                 candidate_log: Some(log),
             } => self.guard.answer_candidate(log, sender).await,
-            Request::Poll { .. } => self.answer_request(request, None).await,
+            Request::Poll { .. } | Request::Campaign => self.answer_request(request, None).await,
             _ if sender.is_outdated_by(own) => None,
             Request::VerifyLeader(log) if self.may_store(target.admission) => {
                 self.guard.verify_leader((*leader)?, log).await

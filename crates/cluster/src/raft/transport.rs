@@ -1,6 +1,6 @@
 //! openraft's network interface.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use openraft::raft::{
 use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::admission::Issuer;
 use super::disk::Disk;
@@ -39,6 +40,8 @@ pub struct Transport {
     pub generations: watch::Sender<Generations>,
     /// The followers whose last answer said that their disk is nearly full.
     pub low_disk_nodes: Mutex<BTreeSet<NodeId>>,
+    /// The round-trip time of each follower's last request with entries, unless a request has failed since.
+    pub append_times: Mutex<BTreeMap<NodeId, Duration>>,
     /// The vote of a leadership that this node has given up. It replicates nothing under that vote.
     pub resigned_vote: Mutex<Option<Vote>>,
     pub disk: Disk,
@@ -217,7 +220,8 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let mut timeout = self.transport.timing.get_failure_timeout();
-        if !request.entries.is_empty() {
+        let sent_at = (!request.entries.is_empty()).then(Instant::now);
+        if sent_at.is_some() {
             timeout *= APPEND_TIMEOUT_FACTOR;
         }
         let vote = request.vote;
@@ -225,7 +229,13 @@ impl RaftNetworkV2<Types> for Peer {
             request,
             leader_address: self.transport.own_address.clone(),
         };
-        match self.replicate(vote, request, timeout).await {
+        let reply = self.replicate(vote, request, timeout).await;
+        if !matches!(reply, Some(Reply::Appended { .. })) {
+            self.transport.append_times.lock().remove(&self.node_id);
+        } else if let Some(time) = sent_at {
+            (self.transport.append_times.lock()).insert(self.node_id, time.elapsed());
+        }
+        match reply {
             Some(Reply::Appended {
                 log_id,
                 is_disk_low,

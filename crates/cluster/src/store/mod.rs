@@ -114,6 +114,10 @@ impl Store {
         decode_postcard_row(row.with_context(|| format!("it has no {name}"))?.value())
     }
 
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn begin_read(&self) -> Result<ReadTransaction> {
         Ok(self.database.read().begin_read()?)
     }

@@ -95,10 +95,14 @@ fn find_node(config: &ClusterConfig, role: Role, arguments: &NodeArguments) -> R
     if ids.len() > 1 {
         ids.retain(|&id| config.has_credential(id));
     }
-    if ids.len() > 1 {
+    if let [first, second, ..] = ids[..] {
         ids.retain(|&id| {
             get_data_directory(config, id, arguments).is_ok_and(|path| config.owns_log(id, &path))
         });
+        // Without a readable log, the name selects the node that it selected before the addition.
+        if ids.is_empty() && config.is_added_before(first, second)? {
+            return Ok(first);
+        }
     }
     match ids[..] {
         [id] => Ok(id),

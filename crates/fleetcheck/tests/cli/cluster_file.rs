@@ -1,11 +1,14 @@
 //! What the cluster file records, and what clients refuse because of it.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 
 use fleetcheck_cluster::config::{ClusterConfig, NodeConfig, Role, VoterPolicy};
 
 use crate::local_cluster::TestCluster;
+use crate::node_changes::copy_cluster_files;
 use crate::relay::{Relay, copy_client_files};
 use crate::replicated_log::wait_for_voters;
 use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
@@ -135,4 +138,51 @@ fn only_one_of_several_concurrent_creations_succeeds() {
         )
     });
     assert_eq!(created, [ClusterConfig::load(&directory).unwrap()]);
+}
+
+/// Only root can act as two other users.
+#[test]
+fn a_group_member_adds_a_node_and_the_file_keeps_its_owner() {
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let (owner_id, member_id, group_id) = (61001, 61002, 61000);
+    let sandbox = Sandbox::new(COUNTER);
+    let _cluster = TestCluster::start(&sandbox, 1);
+    copy_cluster_files(&sandbox, "shared");
+    let directory = sandbox.get_path("shared");
+    // The build directory may be closed to other users. A copy by this process could fail to execute
+    // with ETXTBSY, because the children of concurrent tests inherit its descriptor.
+    let copy_status = Command::new("cp")
+        .arg(env!("CARGO_BIN_EXE_fleetcheck"))
+        .arg(&directory)
+        .status();
+    assert!(copy_status.unwrap().success());
+    fs::set_permissions(sandbox.get_path(""), Permissions::from_mode(0o755)).unwrap();
+    let is_searchable = |path: &std::path::Path| path.metadata().unwrap().mode() & 0o001 != 0;
+    if !directory.ancestors().skip(1).all(is_searchable) {
+        return;
+    }
+    let files = directory
+        .read_dir()
+        .unwrap()
+        .map(|file| file.unwrap().path());
+    for path in files.chain([directory.clone()]) {
+        chown(&path, Some(owner_id), Some(group_id)).unwrap();
+        fs::set_permissions(path, Permissions::from_mode(0o770)).unwrap();
+    }
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let arguments = format!(
+        "cluster add {} --cluster . --timeout 5m",
+        listener.local_addr().unwrap()
+    );
+    let mut command = Command::new(directory.join("fleetcheck"));
+    command.args(arguments.split(' ')).current_dir(&directory);
+    let output = command.uid(member_id).gid(group_id).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let config = ClusterConfig::load(&directory).unwrap();
+    assert_eq!(
+        (config.nodes.len(), config.path.metadata().unwrap().uid()),
+        (5, owner_id)
+    );
 }

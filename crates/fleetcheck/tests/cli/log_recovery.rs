@@ -152,9 +152,30 @@ fn a_node_that_missed_its_removal_exits_and_is_refused_without_a_leader() {
     };
     wait_for_log_line(&sandbox, leader, "started");
     assert!(is_accepted(0) && !is_accepted(3));
-    cluster.restart_node((leader + 1) % 3);
     cluster.restart_node_with_options(3, "--cluster removed");
     wait_for_log_line(&sandbox, 3, "node 3 was removed");
+}
+
+#[test]
+#[should_panic(expected = "the removed node still runs")]
+fn known_issue_removed_nodes_that_answer_each_other_exit_after_one_refusal() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 2);
+    copy_cluster_files(&sandbox, "removed");
+    wait_for_voters(&mut cluster.create_client(), 5);
+    (3..5).for_each(|node| cluster.kill_node(node));
+    (3..5).for_each(|node| wait_until(|| cluster.create_client().remove_node(node).is_ok()));
+    (1..3).for_each(|node| cluster.kill_node(node));
+    for node in 3..5 {
+        cluster.restart_node_with_options(node, "--cluster removed");
+    }
+    // A single removed node exits 20 s after the first refusal.
+    std::thread::sleep(Duration::from_secs(25));
+    let log = sandbox.read_file("cluster/node-3/node.log");
+    assert!(
+        log.contains("node 3 was removed"),
+        "the removed node still runs"
+    );
 }
 
 #[test]
@@ -246,9 +267,14 @@ fn a_host_name_still_selects_its_worker_after_another_is_added_on_that_host() {
     let mut command = sandbox.create_command(&format!(
         "worker --node {host} --data-dir cluster/node-3 {CLUSTER}"
     ));
-    let mut worker = ChildGuard(command.stderr(Stdio::piped()).spawn().unwrap());
-    let line = read_after_marker(worker.0.stderr.take().unwrap(), "started");
-    assert_contains(&line, "node_id=3");
+    // The second start has no log.
+    for _ in 0..2 {
+        let mut worker = ChildGuard(command.stderr(Stdio::piped()).spawn().unwrap());
+        let line = read_after_marker(worker.0.stderr.take().unwrap(), "started");
+        assert_contains(&line, "node_id=3");
+        drop(worker);
+        std::fs::remove_file(cluster.get_log_path(3)).unwrap();
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::MembershipManager;
 use crate::config::{ClusterConfig, NodeConfig, VoterPolicy};
@@ -13,6 +13,7 @@ use crate::log::{ProposeError, RequestError};
 use crate::net::RevocationList;
 use crate::raft::messages::{Generations, Reply};
 use crate::raft::types::Payload;
+use crate::raft::voter_poll::RECOVERY_GRACE;
 use crate::{Generation, NodeId};
 
 impl MembershipManager {
@@ -105,10 +106,27 @@ impl MembershipManager {
             let peer_count = nodes.count() / 3 + 1;
             tokio::select! {
                 () = self.builds.wait_for_refusals(peer_count) => {}
+                () = self.wait_for_unanimous_refusal() => {}
                 () = self.wait_for_own_retirement() => {}
             }
         }
         anyhow::anyhow!("node {node_id} was removed from the cluster")
+    }
+
+    /// Returns if a node refuses this one as removed, and no node answers it in the next `RECOVERY_GRACE`.
+    /// The other nodes of its cluster file may have been removed too.
+    async fn wait_for_unanimous_refusal(&self) {
+        self.builds.wait_for_refusals(1).await;
+        let (refused_at, links) = (Instant::now(), &self.replica.transport.router.links);
+        while refused_at.elapsed() < RECOVERY_GRACE {
+            sleep(self.replica.timing.heartbeat).await;
+            if self.replica.leadership.get_contact().heard_at > refused_at
+                || (self.replica.config.nodes.iter())
+                    .any(|node| links.has_heard_from(&node.address, refused_at))
+            {
+                return std::future::pending().await;
+            }
+        }
     }
 
     /// Returns once this node is retired, has no vote, and has lost its connection to the leader.

@@ -24,7 +24,7 @@ impl World {
         world
     }
 
-    fn find_leader(&self) -> NodeId {
+    pub fn find_leader(&self) -> NodeId {
         let members = &self.observations.borrow().members;
         let leader = members.iter().find(|(_, member)| member.is_leader());
         *leader.expect("the log has a leader").0
@@ -46,6 +46,11 @@ impl World {
     fn partition_link(&mut self, left: NodeId, right: NodeId) {
         self.simulation
             .partition(format_host(left), format_host(right));
+    }
+
+    /// Stops `node`, so that connections to it time out.
+    fn crash_node(&mut self, node: NodeId) {
+        self.simulation.crash(format_host(node));
     }
 
     /// Stops `node`, and makes connections to it fail at once, as a closed port does.
@@ -80,6 +85,11 @@ fn a_leader_whose_disk_stalls_is_replaced() {
 /// A lagging coordinator defers to one that reaches only it, and polls the others again and again.
 #[test]
 fn a_candidate_that_cannot_win_does_not_prevent_an_election() {
+    check_partial_partition(World::crash_node);
+    check_partial_partition(World::kill_node);
+}
+
+fn check_partial_partition(stop_node: fn(&mut World, NodeId)) {
     let statistics = check_seeds(4, |seed, statistics| {
         let mut world = World::new(seed);
         world.wait_for_recovery();
@@ -99,7 +109,7 @@ fn a_candidate_that_cannot_win_does_not_prevent_an_election() {
         for &node in &others[2..] {
             world.partition_link(others[1], node);
         }
-        world.kill_node(leader);
+        stop_node(&mut world, leader);
         world.observations.borrow_mut().are_clients_paused = false;
         world.wait_for_new_runs();
     });
@@ -172,12 +182,14 @@ fn the_cluster_forms_if_its_first_candidate_fails_after_the_votes() {
 
 #[test]
 fn a_wiped_coordinator_does_not_prevent_the_recovery_of_the_others() {
-    let mut world = World::with_nodes(6, VoterPolicy::Coordinators);
-    world.wait_for_recovery();
-    world.restart_all_nodes();
-    world.restart_node(0, None);
-    (3..6).for_each(|node| world.kill_node(node));
-    world.wait_for_new_runs();
+    for stop_node in [World::crash_node, World::kill_node] {
+        let mut world = World::with_nodes(6, VoterPolicy::Coordinators);
+        world.wait_for_recovery();
+        world.restart_all_nodes();
+        world.restart_node(0, None);
+        (3..6).for_each(|node| stop_node(&mut world, node));
+        world.wait_for_new_runs();
+    }
 }
 
 #[test]

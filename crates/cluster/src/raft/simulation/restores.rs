@@ -1,5 +1,6 @@
 //! Restores from a backup, second formations, and old disks from before either.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use fleetcheck_testkit::seeds::check_seeds;
@@ -7,6 +8,7 @@ use fleetcheck_testkit::seeds::check_seeds;
 use super::{World, count_voters, format_host};
 use crate::NodeId;
 use crate::config::{CLUSTER_FILE_NAME, ClusterConfig, VoterPolicy};
+use crate::raft::backup::get_marker_path;
 
 impl World {
     /// Stops the clients, and waits until every node holds all entries.
@@ -48,6 +50,24 @@ impl World {
 
     fn copy_logs(&self) -> Vec<Option<Vec<u8>>> {
         Vec::from_iter(self.list_nodes().iter().map(|&node| self.copy_log(node)))
+    }
+}
+
+fn get_file_path(world: &World, node: NodeId) -> PathBuf {
+    world.get_log_path(node).with_file_name(CLUSTER_FILE_NAME)
+}
+
+fn wait_for_cluster_files(world: &mut World, node_count: usize) {
+    // A blocking thread writes the cluster file, in real time.
+    for node in world.list_nodes() {
+        while ClusterConfig::load(&get_file_path(world, node))
+            .unwrap()
+            .nodes
+            .len()
+            < node_count
+        {
+            world.advance_time(Duration::from_millis(10));
+        }
     }
 }
 
@@ -106,8 +126,6 @@ fn a_node_that_missed_a_restore_does_not_impose_its_later_generation() {
     let mut world = World::with_nodes(6, VoterPolicy::All);
     world.wait_for_recovery();
     world.pause_clients();
-    let get_file_path =
-        |world: &World, node| world.get_log_path(node).with_file_name(CLUSTER_FILE_NAME);
     let (backup, file) = (
         world.copy_log(1),
         std::fs::read(get_file_path(&world, 1)).unwrap(),
@@ -116,22 +134,13 @@ fn a_node_that_missed_a_restore_does_not_impose_its_later_generation() {
     world.request_addition(7);
     world.resume_clients();
     world.pause_clients();
-    // A blocking thread writes the cluster file, in real time.
-    for node in 0..6 {
-        while ClusterConfig::load(&get_file_path(&world, node))
-            .unwrap()
-            .nodes
-            .len()
-            < 7
-        {
-            world.advance_time(Duration::from_millis(10));
-        }
-    }
+    wait_for_cluster_files(&mut world, 7);
 
     (5..7).for_each(|node| world.kill_node(node));
     for node in 0..5 {
         world.simulation.crash(format_host(node));
         std::fs::write(get_file_path(&world, node), &file).unwrap();
+        std::fs::remove_file(get_marker_path(&world.get_log_path(node))).unwrap();
         world.restart_node(node, backup.clone().filter(|_| node == 1));
     }
     world.observations.borrow_mut().acknowledged = acknowledged;
@@ -144,4 +153,85 @@ fn a_node_that_missed_a_restore_does_not_impose_its_later_generation() {
         world.wait_for_new_runs();
     }
     assert!(world.observations.borrow().replaced_nodes.is_empty());
+}
+
+#[test]
+fn a_lagging_log_beside_wiped_nodes_waits_for_the_missing_nodes() {
+    check_lagging_log(true);
+}
+
+/// Earlier releases wrote no marker file.
+#[test]
+#[should_panic(expected = "the lagging log has a leader")]
+fn known_issue_a_lagging_log_without_a_marker_waits_for_the_missing_nodes() {
+    check_lagging_log(false);
+}
+
+fn check_lagging_log(has_marker: bool) {
+    let mut world = World::with_nodes(6, VoterPolicy::All);
+    world.wait_for_recovery();
+    let lagging_log = world.copy_log(2);
+    world.wait_for_new_runs();
+    world.pause_clients();
+    (0..2).for_each(|node| world.simulation.crash(format_host(node)));
+    (2..6).for_each(|node| world.restart_node(node, lagging_log.clone().filter(|_| node == 2)));
+    if !has_marker {
+        std::fs::remove_file(get_marker_path(&world.get_log_path(2))).unwrap();
+    }
+    world.advance_time(Duration::from_secs(40));
+    assert!(
+        !world.observations.borrow().members[&2].is_leader(),
+        "the lagging log has a leader"
+    );
+    (0..2).for_each(|node| world.restart_node(node, world.copy_log(node)));
+    world.resume_clients();
+}
+
+/// Restarts the only voter of 6 nodes with a log from before an addition, or with none.
+fn roll_back_coordinator(has_log: bool, has_old_file: bool) -> World {
+    let mut world = World::with_nodes(1, VoterPolicy::Coordinators);
+    world.wait_for_recovery();
+    world.pause_clients();
+    let (log, file) = (
+        world.copy_log(0),
+        std::fs::read(get_file_path(&world, 0)).unwrap(),
+    );
+    world.request_addition(6);
+    world.resume_clients();
+    world.pause_clients();
+    wait_for_cluster_files(&mut world, 6);
+    if has_old_file {
+        std::fs::write(get_file_path(&world, 0), file).unwrap();
+    }
+    world.restart_node(0, log.filter(|_| has_log));
+    world
+}
+
+fn check_outdated_coordinator(has_log: bool, has_old_file: bool) {
+    let mut world = roll_back_coordinator(has_log, has_old_file);
+    world.advance_time(Duration::from_secs(20));
+    world.resume_clients();
+}
+
+#[test]
+fn workers_without_a_vote_end_the_leader_of_a_restored_image() {
+    check_outdated_coordinator(true, true);
+}
+
+#[test]
+fn a_worker_leads_if_the_coordinators_lack_an_addition() {
+    check_outdated_coordinator(true, false);
+    check_outdated_coordinator(false, false);
+}
+
+#[test]
+#[should_panic(expected = "the restored image still leads")]
+fn known_issue_one_current_worker_ends_the_leader_of_a_restored_image() {
+    let mut world = roll_back_coordinator(true, true);
+    (2..6).for_each(|node| world.kill_node(node));
+    world.advance_time(Duration::from_secs(40));
+    assert!(
+        !world.observations.borrow().members[&0].is_leader(),
+        "the restored image still leads"
+    );
 }

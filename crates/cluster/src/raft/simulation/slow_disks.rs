@@ -45,3 +45,14 @@ fn the_leader_waits_for_the_copies_of_slow_workers() {
     });
     assert_eq!(result, Ok(()));
 }
+
+#[test]
+fn a_leader_whose_disk_is_much_slower_than_those_of_its_followers_is_replaced() {
+    let mut world = World::with_nodes(6, VoterPolicy::All);
+    world.wait_for_recovery();
+    let leader = world.find_leader();
+    world.observations.borrow_mut().disk_delays = [(leader, Duration::from_secs(3))].into();
+    world.advance_time(Duration::from_secs(40));
+    world.wait_for_new_runs();
+    assert_ne!(world.find_leader(), leader);
+}

@@ -51,7 +51,8 @@ pub enum WaitCause {
     Fork,
     #[error(
         "too few nodes answer from a current log to rule out old disks; start the missing nodes, \
-         added ones included, with a copy of this node's cluster file"
+         added ones included, with a copy of this node's cluster file; to restore a backup without \
+         them, start its node on a data directory that holds only log.redb"
     )]
     TooFewLogs,
     #[error("a node is still verifying its log")]
@@ -82,6 +83,8 @@ pub struct VoterPoll {
     /// The answers so far, with the candidate's own.
     pub positions: BTreeMap<NodeId, Position>,
     pub has_loading_node: bool,
+    /// The candidate's log was copied into an empty data directory, and has not been used since.
+    pub is_backup: bool,
 }
 
 fn has_log(position: &Position) -> bool {
@@ -124,6 +127,23 @@ impl VoterPoll {
             !self.generation.includes(settled)
                 && (relation != Relation::Forked || self.count_own_side(position) <= max_old_count)
         })
+    }
+
+    /// Returns a node without a log whose cluster file has a generation that was lost in a restore:
+    /// more nodes lack it than a third with old disks and a third that was down can account for.
+    fn find_lost_generation(&self) -> Option<NodeId> {
+        let (&node, _) = self.positions.iter().find(|&(&node, position)| {
+            let settled = &position.generations.settled;
+            let node_count = settled.get_node_count().max(self.nodes.len());
+            let lacks_generation = |other: &Position| {
+                other.common_length > 0 && self.generation.includes(&other.generations.settled)
+            };
+            node != self.candidate
+                && !has_log(position)
+                && !self.generation.includes(settled)
+                && self.count(&self.nodes, lacks_generation) > 2 * node_count / 3
+        })?;
+        Some(node)
     }
 
     /// Whether `position` lacks a settled generation that the candidate's log has.
@@ -180,6 +200,12 @@ impl VoterPoll {
         let positions = || self.positions.values();
         if positions().any(|position| position.is_electing) {
             return Decision::Wait(WaitCause::Election);
+        }
+        if let Some(node) = self.find_lost_generation() {
+            // That node does not vote for the candidate, so it counts as missing.
+            let mut poll = self.clone();
+            poll.positions.remove(&node);
+            return poll.decide();
         }
         if self.has_later_generation() {
             return Decision::Wait(WaitCause::OutdatedLog);
@@ -373,6 +399,7 @@ impl VoterPoll {
         let wiped_count = self.count(&self.nodes, |node| !has_log(node));
         let is_only_log = wiped_count + 1 == self.positions.len();
         (wiped_count > self.nodes.len() / 2 || is_only_log && wiped_count > self.nodes.len() / 3)
+            && self.is_backup
             && !self.has_loading_node
             && self.has_two_thirds(&self.nodes, is_past_grace)
     }

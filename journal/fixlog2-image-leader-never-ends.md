@@ -1,0 +1,19 @@
+# A leader of restored images never ended
+
+Case `fixlog2-image-leader-never-ends`, found by an independent, model-run test of the log's fixes.
+
+**Symptom.** With `--voters coordinators`, it kept saving runs although every current worker reached it.
+
+**Cause.** Since `fixlog-late-node-undoes-restore`, only a leader's requests carried a later generation to it. Workers
+without a vote elected none.
+
+**Fix.** A node adopts a generation once more than a third of that generation's nodes have announced themselves with it.
+A worker then leads, as in `fixlog2-outdated-coordinators-never-elect`. Until then the workers log the cause.
+
+**Test.** `simulation::restores::workers_without_a_vote_end_the_leader_of_a_restored_image`.
+
+**Cost.** None.
+
+**Open.** A third or fewer do not end it, because they look exactly like nodes that missed a restore:
+`known_issue_one_current_worker_ends_the_leader_of_a_restored_image`. A generation records only its highest node id, so
+removed nodes count towards the total.

@@ -2,9 +2,6 @@
 //!
 //! TLC evaluates `<<A>>_v` on every step, whereas the search only runs `A` from every state. That
 //! finds every error but one: `x' = e` in `A`, on a step that gives `x` a value of another kind than `e`.
-//!
-//! If `A` is enabled, its successors show the kind of `e`. If a later conjunct disables it, they do not. So
-//! `<<A>>_v` is also evaluated on a sample of steps, and if it fails there, on every step of the search.
 
 use std::hash::{BuildHasher, Hash};
 
@@ -12,38 +9,15 @@ use fleetcheck_model::{Expansion, FailureId};
 use itertools::Itertools;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::evaluator::Evaluator;
 use crate::fault::grow_stack;
 use crate::layout::ValueCodec;
-use crate::sampling::Sampler;
 use crate::successor_list::Successors;
-use crate::system::System;
 use crate::tables::{Batch, TableContext};
 use crate::value::{Kind, Store, Value};
 
 /// The items of a function with more keys than this share one path.
 const MAX_RECORD_LENGTH: usize = 16;
 const RECENT_VALUE_COUNT: usize = 1 << 10;
-/// The budget for sampling steps, in evaluated nodes. The fairness actions get three times as much.
-const SAMPLING_STEPS: u64 = 1 << 18;
-const MAX_SAMPLED_START_STATE_COUNT: usize = 1 << 10;
-
-/// Returns whether a fairness action has an evaluation error on a step of short, seeded random walks.
-pub fn has_failing_fair_action(
-    system: &System,
-    evaluator: &Evaluator,
-    initial_states: &[Value],
-) -> bool {
-    let actions = &system.temporal.unevaluated_actions;
-    if actions.is_empty() {
-        return false;
-    }
-    let roots = &initial_states[..initial_states.len().min(MAX_SAMPLED_START_STATE_COUNT)];
-    let step_count = evaluator.step_count + SAMPLING_STEPS;
-    let mut sampler = Sampler::new(system, evaluator.clone(), roots, &[]);
-    sampler.sample_states(step_count, step_count).is_ok()
-        && sampler.has_failing_step(actions, step_count + 3 * SAMPLING_STEPS)
-}
 
 /// The type at each path into some values. Two values are comparable if no path has two types.
 #[derive(Clone, Default)]
@@ -127,8 +101,7 @@ impl KindChecker {
     }
 
     /// Evaluates the fairness actions on the kept steps of each of `sources` that has, together with its
-    /// kept and its excluded `successors`, values of different kinds in one slot, or of all `sources` if
-    /// [`has_failing_fair_action`]. The failures go to `expansion`.
+    /// kept and its excluded `successors`, values of different kinds in one slot. The failures go to `expansion`.
     pub fn check_steps(
         &mut self,
         context: &mut TableContext,
@@ -137,9 +110,8 @@ impl KindChecker {
         expansion: &mut Expansion,
     ) {
         let tasks = context.runner.tasks.fair_actions.clone();
-        let checks_all_steps = context.runner.tasks.has_failing_fair_action;
-        let codec = &context.runner.evaluator.reader.inputs.codec;
-        if tasks.is_empty() || !(checks_all_steps || self.has_mixed_kinds(codec)) {
+        if tasks.is_empty() || !self.has_mixed_kinds(&context.runner.evaluator.reader.inputs.codec)
+        {
             return;
         }
         let [kept, excluded] = successors.map(|successors| {
@@ -151,9 +123,7 @@ impl KindChecker {
             let all_steps = steps
                 .iter()
                 .chain(excluded.get(index).into_iter().flatten());
-            if !checks_all_steps
-                && !self.has_mixed_slot(context, all_steps.map(|step| step.1).chain([source]))
-            {
+            if !self.has_mixed_slot(context, all_steps.map(|step| step.1).chain([source])) {
                 continue;
             }
             for &(&transition, successor) in steps.iter().filter(|step| step.1 != source) {

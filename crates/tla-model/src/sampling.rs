@@ -94,11 +94,6 @@ fn load_state(evaluator: &mut Evaluator, state: Option<Value>, bindings: &[(usiz
     }
 }
 
-fn load_step(evaluator: &mut Evaluator, source: Value, target: Value) {
-    load_state(evaluator, Some(source), &[]);
-    (evaluator.primed).copy_from_slice(evaluator.reader.get_store().get_items(target));
-}
-
 /// Tests whether all of `predicates` hold in `state`.
 pub fn test_predicates(
     evaluator: &mut Evaluator,
@@ -226,7 +221,8 @@ impl<'a> Sampler<'a> {
         if constraints.is_empty() {
             return self.add_state(target, depth);
         }
-        load_step(evaluator, source, target);
+        load_state(evaluator, Some(source), &[]);
+        (evaluator.primed).copy_from_slice(evaluator.reader.get_store().get_items(target));
         let is_admitted =
             (constraints.iter()).all(|it| evaluator.evaluate_condition(it) == Ok(true));
         let frontier_length = self.frontier.len();
@@ -255,43 +251,13 @@ impl<'a> Sampler<'a> {
         result != Ok(true)
     }
 
-    /// Returns the state at `index`, without its derived variables.
-    fn get_state(&mut self, index: usize) -> Value {
-        let variable_count = self.evaluator.variables.len();
+    /// The search ends at a state that violates an invariant, so such a state gets no successors.
+    fn expand_state(&mut self, index: usize, is_forced: bool) {
+        let (system, variable_count) = (self.system, self.evaluator.variables.len());
         let store = self.evaluator.get_store();
         store.stack.clear();
         store.push_items(self.states[index].values, 0..variable_count);
-        store.finish_sequence(0)
-    }
-
-    /// Returns whether one of `actions` has an evaluation error on a sampled step within the
-    /// constraints. Returns false once the evaluator has made `step_limit` steps.
-    pub fn has_failing_step(mut self, actions: &[Code], step_limit: u64) -> bool {
-        self.evaluator.step_limit = step_limit;
-        for index in 0..self.states.len() {
-            let source = self.get_state(index);
-            for (_, target) in self.states[index].successors.take().unwrap_or_default() {
-                let target = self.get_state(target as usize);
-                let evaluator = &mut self.evaluator;
-                if evaluator.check_stop().is_err() {
-                    return false;
-                }
-                if test_predicates(evaluator, &self.system.constraints, target) == Ok(true)
-                    && actions.iter().any(|action| {
-                        load_step(evaluator, source, target);
-                        evaluator.evaluate_condition(action) == Err(Fault::Evaluation)
-                    })
-                {
-                    return true;
-                }
-            }
-        }
-        false
-    }
-
-    /// The search ends at a state that violates an invariant, so such a state gets no successors.
-    fn expand_state(&mut self, index: usize, is_forced: bool) {
-        let (system, state) = (self.system, self.get_state(index));
+        let state = store.finish_sequence(0);
         let (mut successors, depth) = (Vec::new(), self.states[index].depth);
         let is_kept = is_forced
             || test_predicates(&mut self.evaluator, &system.constraints, state) == Ok(true);

@@ -104,7 +104,16 @@ pub(crate) fn visit_levels(
 ) -> Level {
     let mut level = match &mut expression.kind {
         ExprKind::Let(definitions, body) => {
-            let is_recursive = definitions.iter().any(|(_, it)| it.is_recursive);
+            let is_recursive = definitions
+                .iter()
+                .enumerate()
+                .any(|(index, (_, definition))| {
+                    let is_later = |node: &Expr| {
+                        let mut later = definitions[index + 1..].iter();
+                        matches!(node.kind, ExprKind::Local(id, _) if later.any(|it| it.0 == id))
+                    };
+                    definition.is_recursive || definition.body.contains_node(&is_later)
+                });
             loop {
                 let mut is_changed = false;
                 for (local, definition) in definitions.iter_mut() {

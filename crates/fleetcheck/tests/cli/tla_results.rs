@@ -252,3 +252,41 @@ Next == a' = 1 /\ b' = a'
 fn known_issue_a_junction_may_precede_its_arguments() {
     create_sandbox(r"ASSUME \lor(FALSE, TRUE)", "").run_command("check Main.tla", 0);
 }
+
+/// Checks `definitions` on a counter from 0 to 3. `expected_exit_code` is TLC's verdict.
+#[track_caller]
+fn check_counter(definitions: &str, config: &str, expected_exit_code: i32) {
+    let body = format!("VARIABLE x\nInit == x = 0\nNext == x' = (x + 1) % 4\n{definitions}");
+    create_sandbox(&body, &format!("INIT Init NEXT Next {config}"))
+        .run_command("check Main.tla", expected_exit_code);
+}
+
+#[test]
+fn a_forward_reference_in_a_let_has_the_level_of_its_definition() {
+    let value = "Value == LET RECURSIVE Later\n Earlier == Later + 1\n Later == x + 0 IN Earlier";
+    check_counter(&format!("{value}\nInv == Value < 4"), "INVARIANT Inv", 1);
+    check_counter(
+        &format!("{value}\nStays == [][Value' = Value]_x"),
+        "PROPERTY Stays",
+        1,
+    );
+}
+
+#[test]
+fn a_label_on_a_selection_belongs_to_its_own_definition() {
+    let labels = r"P == /\ x < 7
+     /\ b:: x < 2
+Q == /\ b:: P!1
+     /\ c:: x < 2";
+    check_counter(&format!("{labels}\nInv == P!b"), "INVARIANT Inv", 1);
+    check_counter(&format!("{labels}\nInv == Q!b"), "INVARIANT Inv", 0);
+}
+
+#[test]
+fn a_fair_action_that_is_never_enabled_has_no_type_error() {
+    let body = r"VARIABLE x
+Next == x' = 1 - x
+Spec == x = 0 /\ [][Next]_x /\ WF_x(Next) /\ WF_x(x' = TRUE /\ x > 9)
+Recurs == []<>(x = 0)";
+    create_sandbox(body, "SPECIFICATION Spec PROPERTY Recurs").run_command("check Main.tla", 0);
+}

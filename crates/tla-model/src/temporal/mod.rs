@@ -26,8 +26,6 @@ pub struct TemporalChecks {
     pub step_generators: Vec<(Closure, usize)>,
     /// Each `<<A>>_v` of a fairness condition whose steps come from rules or generators.
     pub unevaluated_actions: Vec<Code>,
-    /// One of `unevaluated_actions` fails on a sampled step. See [`crate::mixed_kinds`].
-    pub has_failing_fair_action: bool,
     pub fairness: Vec<Fairness>,
     /// `Instance::declaration` indexes `Specification::temporal_properties`.
     pub queries: Vec<CycleQuery>,

@@ -62,7 +62,12 @@ fn resolve_syntax<'a>(
             return Err(Diagnostic::invalid(span, message));
         }
         SyntaxKind::Label(name, body) => {
-            let body = resolve_expression(resolver, scope, body)?;
+            let written = body.span;
+            let mut body = resolve_expression(resolver, scope, body)?;
+            // The expansion of `P!1` has a span in `P`, which must not gain this label.
+            if body.span.file != span.file || !(span.start..span.end).contains(&body.span.start) {
+                body.span = written;
+            }
             resolver.labels.insert(body.span, name.text.clone());
             return Ok(body);
         }

@@ -12,6 +12,8 @@ use crate::console::print_stderr;
 const MIN_DURATION: Duration = Duration::from_secs(1);
 /// Bounds the walks of a check that a user may have asked to stop.
 const MAX_INTERRUPTED_DURATION: Duration = Duration::from_secs(2);
+/// Bounds the time that loading the model adds to the duration of the walks.
+const MAX_LOAD_DURATION: Duration = Duration::from_secs(30);
 
 pub struct FinalWalks<'a> {
     spec: Option<RunSpec>,
@@ -35,8 +37,8 @@ impl<'a> FinalWalks<'a> {
         }
     }
 
-    /// Calls `simulate` if `result` is that of an unfinished search, and returns its result if that is a
-    /// violation. One that it has not confirmed in time is recorded in `result`.
+    /// Calls `simulate` if `result` is that of an unfinished search, and returns its result, with the
+    /// states of the search, if that is a violation. One that it has not confirmed in time is recorded in `result`.
     /// `may_be_cancelled` is set if another client can have ended the search.
     pub fn find_violation(
         &self,
@@ -60,7 +62,11 @@ impl<'a> FinalWalks<'a> {
         }
         let duration = duration.max(MIN_DURATION);
         let run_walks = || -> Result<_> {
-            let stop = StopCondition::new((!has_endless_walks()).then_some(duration))?;
+            let stop = match has_endless_walks() {
+                true => StopCondition::new(None)?,
+                false => StopCondition::new(Some(duration + elapsed.min(MAX_LOAD_DURATION)))?
+                    .add_execution_timeout(duration),
+            };
             if spec.has_level_variable(&stop.get_flag())? {
                 return Ok(None);
             }
@@ -75,6 +81,37 @@ impl<'a> FinalWalks<'a> {
             .inspect_err(|error| print_stderr(&format!("The random walks have ended: {error:#}")));
         let walks = walks.ok()??;
         result.has_unconfirmed_violation |= walks.has_unconfirmed_violation;
-        walks.violation.is_some().then_some(walks)
+        walks.violation.is_some().then_some(RunResult {
+            states: result.states,
+            ..walks
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_duration_of_the_walks_excludes_the_load_time() {
+        let model = "var x: boolean; startstate x := true; end; rule x := !x; end;";
+        let spec = RunSpec::new("model.m", model);
+        let stop = StopCondition::new(None).unwrap();
+        let final_walks = FinalWalks {
+            spec: Some(spec.clone()),
+            start_time: Instant::now() - MAX_LOAD_DURATION,
+            ..FinalWalks::new(&spec, &stop)
+        };
+        let mut result = RunResult::create_incomplete(&spec, &[], "cancelled");
+        result.states = 1;
+        let mut reasons = Vec::new();
+        final_walks.find_violation(&mut result, true, |spec, stop| {
+            std::thread::sleep(MAX_INTERRUPTED_DURATION);
+            reasons.push(stop.get_reason());
+            stop.record_execution_time(MAX_INTERRUPTED_DURATION);
+            reasons.push(stop.get_reason());
+            Ok(RunResult::create_incomplete(&spec, &[], "no violation"))
+        });
+        assert_eq!(reasons, [None, Some(StopReason::Deadline)]);
     }
 }

@@ -40,10 +40,7 @@ pub fn execute_on_machine(
             simulate_with_restarts(spec, data_directory, &directory, stop)
         })
     {
-        attempt = Ok(Attempt::Ended(RunResult {
-            states: result.states,
-            ..violation
-        }));
+        attempt = Ok(Attempt::Ended(violation));
     }
     let add_elapsed_time = |result| RunResult {
         elapsed_seconds: start_time.elapsed().as_secs_f64(),

@@ -86,7 +86,12 @@ impl Runner {
                     let violation = final_walks.find_violation(&mut result, true, |spec, stop| {
                         follower.execute_run(&self.resources.create_submission(spec), stop)
                     });
-                    result = violation.unwrap_or(result);
+                    if let Some(violation) = violation {
+                        return Ok(RunResult {
+                            elapsed_seconds: start_time.elapsed().as_secs_f64(),
+                            ..violation
+                        });
+                    }
                 }
                 if !result.saved {
                     result.elapsed_seconds = start_time.elapsed().as_secs_f64();

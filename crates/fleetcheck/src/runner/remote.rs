@@ -117,6 +117,7 @@ impl RunFollower<'_> {
         let mut display = ProgressDisplay::new();
         let mut last_run = None;
         loop {
+            let poll_time = Instant::now();
             let request = |client: &mut Client| client.wait_for_run(handle, STATUS_WAIT);
             let status = match self.retry_request(stop, None, request)? {
                 Ok(status) => status,
@@ -125,13 +126,17 @@ impl RunFollower<'_> {
             if status.run.outcome.is_some() {
                 return Ok((Some(status), None));
             }
+            let (progress, cluster) = summarize_run(&status.run, &status.live);
+            // A simulation reports no walks while its workers load the model.
+            if progress.walks.is_some() || status.live.queue.contains(&status.run.id) {
+                stop.record_execution_time(poll_time.elapsed());
+            }
             if let Some(reason) =
                 (self.find_stop_reason(stop)).or_else(|| self.find_endless_wait(&status))
             {
                 return Ok((Some(status), Some(reason)));
             }
             handle = status.run.get_handle();
-            let (progress, cluster) = summarize_run(&status.run, &status.live);
             display.update(&progress, Some(&cluster));
             last_run = Some(status);
         }

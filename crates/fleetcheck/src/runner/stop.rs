@@ -1,7 +1,7 @@
 //! Signals and deadlines that end a run early.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -18,6 +18,8 @@ pub struct StopCondition {
     deadline: Option<Instant>,
     /// The end of the time slice of a run that continues later.
     slice_end: Option<Instant>,
+    /// The milliseconds that remain of the timeout of [`Self::add_execution_timeout`].
+    remaining_execution_ms: Option<Arc<AtomicI64>>,
     /// Set by a signal, and at the deadline.
     flag: StopFlag,
 }
@@ -48,6 +50,7 @@ impl StopCondition {
             is_interrupted,
             deadline,
             slice_end: None,
+            remaining_execution_ms: None,
             flag,
         })
     }
@@ -57,6 +60,25 @@ impl StopCondition {
         Self {
             slice_end: Some(Instant::now() + duration),
             ..self
+        }
+    }
+
+    /// Returns a condition whose deadline also passes once [`Self::record_execution_time`] has
+    /// recorded a total of `timeout`.
+    pub fn add_execution_timeout(self, timeout: Duration) -> Self {
+        Self {
+            remaining_execution_ms: Some(Arc::new(AtomicI64::new(timeout.as_millis() as i64))),
+            ..self
+        }
+    }
+
+    /// Records a `duration` in which the run was not loading its model.
+    pub fn record_execution_time(&self, duration: Duration) {
+        let duration_ms = duration.as_millis() as i64;
+        if let Some(remaining_ms) = &self.remaining_execution_ms
+            && remaining_ms.fetch_sub(duration_ms, Ordering::Relaxed) <= duration_ms
+        {
+            self.flag.store(true, Ordering::Relaxed);
         }
     }
 
@@ -106,7 +128,9 @@ impl StopCondition {
         }
         let has_expired = self
             .deadline
-            .is_some_and(|deadline| Instant::now() >= deadline);
+            .is_some_and(|deadline| Instant::now() >= deadline)
+            || (self.remaining_execution_ms.as_ref())
+                .is_some_and(|it| it.load(Ordering::Relaxed) <= 0);
         let has_slice_ended = self.slice_end.is_some_and(|end| Instant::now() >= end);
         (has_expired.then_some(StopReason::Deadline))
             .or(has_slice_ended.then_some(StopReason::TimeSlice))

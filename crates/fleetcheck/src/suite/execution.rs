@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::mpsc;
+use std::sync::{Mutex, Once, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use fleetcheck_cluster::client::ClientError;
 use fleetcheck_job::{MODEL_STACK_BYTES, RunResult, RunSpec, get_default_thread_count};
 
 use super::{Case, CaseReport, CaseStatus};
@@ -19,6 +20,9 @@ const MAX_SUBMITTED_COUNT: usize = 128;
 /// On one machine, a run that needs longer than this continues alone, with all cores and memory.
 const TIME_SLICE: Duration = Duration::from_secs(3);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+/// A retry of a refused submission waits this long for each `RETRY_BYTES` of its model.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_BYTES: usize = 512 << 10;
 
 pub struct Execution<'a> {
     pub cases: &'a [Case],
@@ -155,6 +159,32 @@ fn continue_case(
     report
 }
 
+/// Executes `spec`, and submits it again while the cluster's queue is full and `stop` does not apply.
+fn execute_with_retries(
+    runner: &mut Runner,
+    spec: &RunSpec,
+    stop: &StopCondition,
+) -> Result<RunResult> {
+    /// Serializes the delays of all threads, which bounds the rate of refused submissions.
+    static DELAY_LOCK: Mutex<()> = Mutex::new(());
+    static MESSAGE: Once = Once::new();
+    loop {
+        let error = match runner.execute_run(spec, stop) {
+            Err(error) if matches!(error.downcast_ref(), Some(ClientError::Overloaded(_))) => error,
+            outcome => return outcome,
+        };
+        MESSAGE.call_once(|| print_stderr(&format!("Waiting: {error}")));
+        let byte_count: usize = spec.list_texts().map(str::len).sum();
+        let _guard = DELAY_LOCK.lock();
+        for _ in 0..=byte_count / RETRY_BYTES {
+            if stop.get_reason().is_some() {
+                return Err(error);
+            }
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+    }
+}
+
 fn execute_case(
     runner: &mut Runner,
     case: &Case,
@@ -162,7 +192,7 @@ fn execute_case(
     stop: &StopCondition,
 ) -> CaseReport {
     let start_time = Instant::now();
-    let outcome = runner.execute_run(spec, stop);
+    let outcome = execute_with_retries(runner, spec, stop);
     let (status, message) = match &outcome {
         Ok(result) => case.expectation.judge_result(result),
         Err(error) => {

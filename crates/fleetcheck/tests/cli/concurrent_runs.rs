@@ -1,5 +1,8 @@
 //! Several runs on one cluster at the same time.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
 use fleetcheck_cluster::client::ClientError;
 use fleetcheck_cluster::log::{MAX_QUEUE_MIB, Submission};
 use fleetcheck_job::RunSpec;
@@ -114,4 +117,28 @@ fn a_full_queue_is_incomplete_and_not_invalid() {
     assert!(matches!(submit(), Err(ClientError::Overloaded(_))));
     let error = cluster.run_command("submit model.m", 3);
     assert_contains(error["error"].as_str().unwrap(), "the queue is full");
+}
+
+#[test]
+fn a_suite_waits_while_the_queue_is_full() {
+    let sandbox = Sandbox::new(COUNTER);
+    let suite = "version = 1\n[[run]]\nname = 'counter'\nmodel = 'model.m'\nverdict = 'verified'";
+    sandbox.write_file("suite.toml", suite);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    cluster.kill_node(3);
+    let mut client = cluster.create_client();
+    let padding = " ".repeat((MAX_QUEUE_MIB << 20) / 5 - COUNTER.len());
+    let spec = RunSpec::new("model.m", format!("{COUNTER}{padding}"));
+    let handles = [(); 5].map(|()| client.submit_run(&Submission::new(spec.clone())).unwrap());
+
+    let mut command = sandbox.create_command(&format!("suite suite.toml --deadline 10m {CLUSTER}"));
+    let command = command.stdout(Stdio::null()).stderr(Stdio::piped());
+    let mut suite = ChildGuard(command.spawn().unwrap());
+    let mut lines = BufReader::new(suite.0.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("Waiting: the queue is full")));
+    for handle in handles {
+        client.cancel_run(handle).unwrap();
+    }
+    cluster.restart_node(3);
+    assert_eq!(suite.0.wait().unwrap().code(), Some(0));
 }

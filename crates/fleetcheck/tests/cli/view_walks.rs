@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::local_cluster::TestCluster;
+use crate::local_cluster::{CLUSTER, TestCluster};
 use crate::support::{COUNTER, Output, Sandbox};
 
 const MODULE: &str = r"---- MODULE Hide ----
@@ -162,6 +162,22 @@ fn a_cluster_takes_walks_after_the_deadline_of_a_search() {
     let result = cluster.run_command("check Endless.tla --deadline 15s", 1);
     let saved_result = cluster.wait_for_result(result["run_id"].as_u64().unwrap(), 1);
     assert_eq!(saved_result["violation"], result["violation"]);
+    assert!(result["states"].as_u64() > Some(0), "{result}");
+    assert!(result["elapsed_seconds"].as_f64() > Some(14.0), "{result}");
+}
+
+#[test]
+#[should_panic(expected = "the run of the search lacks the violation")]
+fn known_issue_the_run_of_a_search_has_the_violation_of_its_final_walks() {
+    let sandbox = create_endless_sandbox("VIEW View INVARIANT Low");
+    let cluster = TestCluster::start(&sandbox, 1);
+    cluster.run_command("check Endless.tla --deadline 15s", 1);
+    let mut command = sandbox.create_command(&format!("wait 1 {CLUSTER} --json"));
+    let result = Output::from(command.output().unwrap()).parse_json();
+    assert!(
+        result["verdict"] == "violation",
+        "the run of the search lacks the violation"
+    );
 }
 
 #[test]

@@ -7,7 +7,7 @@ Case `exhaustion-test-needed-memory-per-level`, found by a run of the tests.
 
 **Cause.** Its counter exhausted 1 MiB after about 8,000 levels only through the memory that each level kept.
 
-**Fix.** The limit is 32 KiB, which the search exhausts after about 6,000 levels. The test now also asserts that the search had
+**Fix.** The limit is 32 KiB, which the search exhausts after 3,000 to 6,000 levels. The test now also asserts that the search had
 found states.
 
 **Failed attempt.** With 1 KiB the run failed before its first state. An independent review found that weaker.

@@ -93,7 +93,8 @@ fn find_node(config: &ClusterConfig, role: Role, arguments: &NodeArguments) -> R
     ensure!(!ids.is_empty(), "the cluster file has no {role} {name:?}");
     // A node records added nodes in its cluster file, which must not prevent its own restart.
     if ids.len() > 1 {
-        ids.retain(|&id| config.has_credential(id));
+        let removed_nodes = config.read_removed_nodes()?;
+        ids.retain(|&id| config.has_credential(id) && !removed_nodes.contains(&id));
     }
     if let [first, second, ..] = ids[..] {
         ids.retain(|&id| {

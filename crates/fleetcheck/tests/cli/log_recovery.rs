@@ -278,6 +278,26 @@ fn a_host_name_still_selects_its_worker_after_another_is_added_on_that_host() {
 }
 
 #[test]
+fn a_host_name_does_not_select_a_removed_worker() {
+    let sandbox = Sandbox::new("");
+    sandbox.run_command("cluster init cluster --workers 2", 0);
+    let text = sandbox.read_file("cluster/cluster.toml");
+    sandbox.write_file(
+        "cluster/cluster.toml",
+        text.replace("removed_nodes = []", "removed_nodes = [3]"),
+    );
+    let config =
+        fleetcheck_cluster::config::ClusterConfig::load(&sandbox.get_path("cluster")).unwrap();
+    let host = config.nodes[4].get_host().unwrap();
+    let mut command = sandbox.create_command(&format!(
+        "worker --node {host} --listen 127.0.0.1:0 --data-dir node {CLUSTER}"
+    ));
+    let mut worker = ChildGuard(command.stderr(Stdio::piped()).spawn().unwrap());
+    let line = read_after_marker(worker.0.stderr.take().unwrap(), "started");
+    assert_contains(&line, "node_id=4");
+}
+
+#[test]
 fn a_node_whose_binary_was_replaced_restarts_after_renaming_its_log() {
     let sandbox = Sandbox::new(COUNTER);
     let mut cluster = TestCluster::start(&sandbox, 1);

@@ -121,9 +121,9 @@ fn a_backup_is_replaced_whole_if_a_second_formation_has_runs() {
     });
 }
 
-#[test]
-fn a_node_that_missed_a_restore_does_not_impose_its_later_generation() {
-    let mut world = World::with_nodes(6, VoterPolicy::All);
+/// Grows a cluster from 6 nodes to 7, and restores an earlier backup on the first `restored_count`.
+fn restore_before_addition(voters: VoterPolicy, restored_count: u64) -> World {
+    let mut world = World::with_nodes(6, voters);
     world.wait_for_recovery();
     world.pause_clients();
     let (backup, file) = (
@@ -136,8 +136,8 @@ fn a_node_that_missed_a_restore_does_not_impose_its_later_generation() {
     world.pause_clients();
     wait_for_cluster_files(&mut world, 7);
 
-    (5..7).for_each(|node| world.kill_node(node));
-    for node in 0..5 {
+    (restored_count..7).for_each(|node| world.kill_node(node));
+    for node in 0..restored_count {
         world.simulation.crash(format_host(node));
         std::fs::write(get_file_path(&world, node), &file).unwrap();
         std::fs::remove_file(get_marker_path(&world.get_log_path(node))).unwrap();
@@ -146,6 +146,33 @@ fn a_node_that_missed_a_restore_does_not_impose_its_later_generation() {
     world.observations.borrow_mut().acknowledged = acknowledged;
     world.observations.borrow_mut().are_clients_paused = false;
     world.wait_for_new_runs();
+    world
+}
+
+#[test]
+#[should_panic(expected = "a restored log was replaced")]
+fn known_issue_three_nodes_that_missed_a_restore_do_not_undo_it() {
+    let mut world = restore_before_addition(VoterPolicy::Coordinators, 4);
+    for late_node in 4..7 {
+        (0..late_node).for_each(|node| {
+            world
+                .simulation
+                .repair(format_host(node), format_host(late_node))
+        });
+        world.restart_node(late_node, world.copy_log(late_node));
+    }
+    for _ in 0..6000 {
+        world.advance_time(Duration::from_millis(10));
+        assert!(
+            world.observations.borrow().replaced_nodes.is_empty(),
+            "a restored log was replaced"
+        );
+    }
+}
+
+#[test]
+fn a_node_that_missed_a_restore_does_not_impose_its_later_generation() {
+    let mut world = restore_before_addition(VoterPolicy::All, 5);
     (0..5).for_each(|node| world.simulation.repair(format_host(node), format_host(5)));
     for nodes in [5..6, 0..6] {
         nodes.for_each(|node| world.restart_node(node, world.copy_log(node)));

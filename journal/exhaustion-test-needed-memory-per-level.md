@@ -7,10 +7,11 @@ Case `exhaustion-test-needed-memory-per-level`, found by a run of the tests.
 
 **Cause.** Its counter exhausted 1 MiB after about 8,000 levels only through the memory that each level kept.
 
-**Fix.** The limit is 32 KiB, which the search exhausts after 3,000 to 6,000 levels. The test now also asserts that the search had
-found states.
+**Fix.** The limit is 32 KiB, which the search exhausted after 3,000 to 6,000 levels when measured. The assertions are unchanged.
 
-**Failed attempt.** With 1 KiB the run failed before its first state. An independent review found that weaker.
+**Failed attempts.** With 1 KiB the run failed before its first state, which an independent review found weaker. An added
+assertion that the suspended run lists states depends on a report reaching the leader in time, so it was removed. With it, this
+test or one beside it failed once in 96 runs under load; the output of that run was not kept, so its cause is unconfirmed.
 
 **Test.** The same.
 

@@ -97,8 +97,6 @@ fn a_run_that_exhausts_its_memory_beside_another_is_repeated_alone() {
         cluster.run_command(&format!("status {other}"), 3)["phase"],
         "running"
     );
-    let state_count = cluster.run_command("runs", 0)[0]["states"].as_u64();
-    assert!(state_count > Some(0), "the search had not started");
     cluster.cancel_run(other);
     let result = cluster.wait_for_result(limited.unwrap(), 3);
     assert_contains(result["incomplete_reason"].as_str().unwrap(), "memory");

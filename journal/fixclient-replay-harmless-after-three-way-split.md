@@ -7,8 +7,7 @@
   Reaching the limit counted as a fix.
 - **Fix:** A depth-first search lets any rule take the steps of the first blocked rule, and unnamed rules those of later
   ones. Reaching its limit is undecided. A second search lets any rule take any blocked step.
-- **Not fixed:** The second search stops after 10,000 steps without a doubt, since after a fix it is a search of the whole
-  model. So several rules of a large model that exchange steps with each other can still give 0.
+- **Later:** [Checksums of the states](fixlast-replay-harmless-after-pause.md) replaced both searches.
 - **Not changed:** A blocked prefix is not tested for a deadlock that the schedule does not claim. That was tried, and made a
   tightened guard give 1 where the manual and three tests have `not-applicable`. `check` reports the deadlock.
 - **Test:** In `edited_models`: `step_that_moves_*`, `moved_step_*`, `blocked_schedule_*` and `rules_that_exchange_*`.

@@ -5,4 +5,4 @@
 - **Cause:** Any rule could replace each blocked step, so the variants spanned the whole model. The limit counted only steps, and reaching it made the outcome undecided.
 - **Fix:** An incomplete search no longer changes the outcome, and the search ends after about 1 s. Substitutes that change the same variables as an earlier step of the blocked rule are tried first.
 - **Test:** `edited_models::unrelated_rule_with_many_instances_hides_neither_a_fix_nor_a_split`
-- **Cost:** A moved step beyond the limits gives exit code 0 again (`known_issue_moved_steps_with_too_many_variants_are_not_harmless`), and near the timeout that depends on timing. A schedule holds no states that would distinguish it from a fix.
+- **Cost:** A moved step beyond the limits gave exit code 0 again, until [schedules got checksums of their states](fixlast-replay-harmless-after-pause.md).

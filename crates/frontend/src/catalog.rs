@@ -1,6 +1,6 @@
 //! Names for declarations that stay valid when a model is edited.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::sync::OnceLock;
 
 use itertools::Itertools;
@@ -130,7 +130,7 @@ impl<'m> Catalog<'m> {
             checksum: entry.is_anonymous.then(|| entry.checksum.clone()),
             nested_checksum: self.compute_nested_checksum(declaration),
             parameters: entry.parameter_keys.iter().cloned().zip(texts).collect(),
-            choice: BTreeMap::new(),
+            ..Reference::default()
         }
     }
 

@@ -3,7 +3,7 @@
 //! The JSON text depends only on the model, its configuration, the options and the path. It holds
 //! no file name, line number, time or node count.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fleetcheck_model::DeadlockMode;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,9 @@ pub struct Schedule {
     pub violation: Claim,
     pub start_state: Reference,
     pub steps: Vec<Reference>,
+    /// The variables and record fields that occur in the states of the path.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub field_names: BTreeSet<String>,
 }
 
 /// What happens at the end of a schedule.
@@ -79,6 +82,12 @@ pub struct Reference {
     /// If the instance has several successors, the values of the variables in which they differ.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub choice: BTreeMap<String, String>,
+    /// A checksum of the state after the step, unless the step fails.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state_checksum: Option<String>,
+    /// A checksum of the paths of the fields that the step changes, or that a start state has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fields_checksum: Option<String>,
 }
 
 fn is_zero(value: &usize) -> bool {

@@ -113,8 +113,15 @@ fn the_file_format_is_stable() {
         "version": 1,
         "constants": {"LIMIT": "3"},
         "violation": {"invariant": {"name": "small", "parameters": {"p": "Process_1"}}},
-        "start_state": {"name": "startstate 1", "checksum": "020d2994"},
-        "steps": [{"name": "increment", "parameters": {"p": "Process_1"}}],
+        "start_state": {
+            "name": "startstate 1", "checksum": "020d2994",
+            "state_checksum": "496dbb03", "fields_checksum": "f685912f",
+        },
+        "steps": [{
+            "name": "increment", "parameters": {"p": "Process_1"},
+            "state_checksum": "07450986", "fields_checksum": "9ba97619",
+        }],
+        "field_names": ["count"],
     });
     assert_eq!(
         serde_json::from_str::<serde_json::Value>(&schedule.to_json()).unwrap(),

@@ -210,8 +210,7 @@ fn moved_step_is_found_among_many_instances() {
 }
 
 #[test]
-#[should_panic(expected = "not-applicable")]
-fn known_issue_moved_steps_with_too_many_variants_are_not_harmless() {
+fn moved_steps_with_too_many_variants_are_not_harmless() {
     let sandbox = Sandbox::new(
         r#"const IS_SPLIT: false; var count: 0..8; code: 0..99999999;
         startstate begin count := 0; code := 0; end;
@@ -227,26 +226,83 @@ fn known_issue_moved_steps_with_too_many_variants_are_not_harmless() {
     assert_eq!(replay_schedule(&sandbox, "model.m"), "undecided");
 }
 
+/// With `HAS_WRITES`, 48 instances can substitute for each step.
+const RETRIES: &str = r#"const HAS_WRITES: false;
+    var retries: 0..9; documents: array[0..11] of record version: 0..3; end;
+    startstate "start" begin retries := 0; clear documents; end;
+    ruleset d: 0..11; v: 0..3 do rule "write" HAS_WRITES ==> begin documents[d].version := v; end; end;
+    rule "retry" retries < 9 ==> begin retries := retries + 1; end;
+    rule "resend" retries > 9 ==> begin retries := 1 + retries; end;
+    invariant "bounded" retries < 8;"#;
+const RETRY_FIX: (&str, &str) = ("retries < 9", "retries < 3");
+const RETRY_SPLIT: (&str, &str) = ("retries > 9", "retries >= 3");
+
+/// Returns the outcome of the schedule on [`RETRIES`], with `HAS_WRITES` and all of `edits`.
+fn replay_retries(sandbox: &Sandbox, edits: &[(&str, &str)]) -> serde_json::Value {
+    let text = RETRIES.replace("false", "true");
+    let text = (edits.iter()).fold(text, |text, (old, new)| text.replace(old, new));
+    sandbox.write_file("model.m", text);
+    replay_schedule(sandbox, "model.m")
+}
+
 #[test]
 fn unrelated_rule_with_many_instances_hides_neither_a_fix_nor_a_split() {
-    let sandbox = Sandbox::new(
-        r#"var retries: 0..9; documents: array[0..11] of 0..3;
-        startstate "start" begin retries := 0; clear documents; end;
-        ruleset d: 0..11; v: 0..3 do rule "write" begin documents[d] := v; end; end;
-        rule "retry" retries < 3 ==> begin retries := retries + 1; end;
-        rule "resend" false ==> begin retries := retries + 1; end;
-        invariant "bounded" retries < 8;"#,
-    );
+    let sandbox = Sandbox::new(RETRIES);
+    sandbox.check_model("--schedule-out schedule.json", 1);
+    for edit in [
+        ("", ""),
+        ("var ", "var is_locked: boolean; "),
+        ("record ", "record owner: 0..1; "),
+        ("0..11", "0..12"),
+        ("retries := 0", "retries := 1"),
+    ] {
+        assert_eq!(
+            replay_retries(&sandbox, &[RETRY_FIX, edit]),
+            "not-applicable",
+            "{edit:?}"
+        );
+        assert_eq!(
+            replay_retries(&sandbox, &[RETRY_FIX, RETRY_SPLIT, edit]),
+            "undecided",
+            "{edit:?}"
+        );
+    }
+}
+
+#[test]
+fn split_is_not_harmless_without_comparable_checksums() {
+    let sandbox = Sandbox::new(RETRIES);
+    sandbox.check_model("--schedule-out schedule.json", 1);
+    let edits = [RETRY_FIX, RETRY_SPLIT, ("retries", "attempts")];
+    assert_eq!(replay_retries(&sandbox, &edits), "undecided");
     let schedule = serde_json::json!({
         "version": 1, "constants": {}, "violation": {"invariant": {"name": "bounded"}},
         "start_state": {"name": "start"},
         "steps": vec![serde_json::json!({"name": "retry"}); 8],
     });
     sandbox.write_file("schedule.json", schedule.to_string());
-    assert_eq!(replay_schedule(&sandbox, "model.m"), "not-applicable");
-    let text = sandbox.read_file("model.m");
-    sandbox.write_file("model.m", text.replace("false", "retries >= 3"));
-    assert_eq!(replay_schedule(&sandbox, "model.m"), "undecided");
+    assert_eq!(replay_retries(&sandbox, &edits), "undecided");
+    // The search for substitutes is complete for 2 blocked steps, but not for 5.
+    assert_eq!(
+        replay_retries(&sandbox, &[("retries < 9", "retries < 6")]),
+        "not-applicable"
+    );
+    assert_eq!(replay_retries(&sandbox, &[RETRY_FIX]), "undecided");
+}
+
+#[test]
+fn rules_that_exchange_their_bodies_are_not_harmless() {
+    let [rules, exchanged, fixed] = [["a", "b"], ["b", "a"], ["b", "b"]].map(|[first, second]| {
+        format!(
+            r#"rule "send" {first} := {first} + 1; end; rule "tick" {second} := {second} + 1; end;"#
+        )
+    });
+    let sandbox = Sandbox::new(format!("{COUNTERS}{rules} invariant \"few\" a < 2;"));
+    let edits = [
+        (&*rules, &*exchanged, "undecided"),
+        (&rules, &fixed, "gone"),
+    ];
+    assert_outcomes(&sandbox, "model.m", &edits);
 }
 
 #[test]
@@ -292,8 +348,7 @@ Once == n <= 1";
 }
 
 #[test]
-#[should_panic(expected = "not-applicable")]
-fn known_issue_rules_that_exchange_their_steps_among_many_instances_are_not_harmless() {
+fn rules_that_exchange_their_steps_among_many_instances_are_not_harmless() {
     let [rules, exchanged] = [[0, 1], [1, 0]].map(|[first, second]| {
         let body = "==> begin a := a + 1; end;";
         let last = first * 11_000;

@@ -8,6 +8,7 @@ mod lasso;
 mod naming;
 mod path;
 mod region;
+mod state_checksums;
 mod substitution;
 mod walk;
 
@@ -115,7 +116,9 @@ pub(crate) fn replay_schedule(
     let unresolved = find_unresolved_step(&catalogs, schedule);
     let other_finding = walk.other_finding.take();
     let mut ambiguity = (walk.ambiguity.take()).or_else(|| find_ambiguity(&catalogs, schedule));
-    if let (Err(Halt::Blocked(_)), None, None) = (&result, &other_finding, &ambiguity) {
+    if let (Ok(_) | Err(Halt::Blocked(_)), None, None, None) =
+        (&result, &unresolved, &other_finding, &ambiguity)
+    {
         ambiguity = find_moved_steps(walk, &catalogs, schedule, options);
     }
     (report.outcome, report.message) = match (result, unresolved, other_finding, ambiguity) {

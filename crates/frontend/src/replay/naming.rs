@@ -1,10 +1,11 @@
 //! Turns a path that a search has found into a schedule.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fleetcheck_model::Instance;
 
 use super::checks::{Finding, check_step};
+use super::state_checksums::{StateHasher, collect_field_names, create_state_record};
 use crate::catalog::{Catalog, Catalogs};
 use crate::schedule::SCHEDULE_VERSION;
 use crate::{Claim, Effect, Firing, Form, Interpreter, Reference, Schedule, Value};
@@ -49,13 +50,14 @@ pub(crate) fn name_path<I: Interpreter>(
     let catalogs = Catalogs::new(interpreter.get_outline());
     let mut references = Vec::new();
     let (mut previous, mut last_effect) = (None, Effect::Disabled);
+    let (mut field_names, mut previous_record) = (BTreeSet::new(), None);
     for (index, step) in steps.enumerate() {
         previous = match last_effect {
             Effect::Fired(state) => Some(state),
             _ if index == 0 => None,
             _ => return Err(format!("step {} has no successor", index - 1)),
         };
-        let (reference, effect) = name_step(
+        let (mut reference, effect) = name_step(
             interpreter,
             catalogs.get_step_catalog(index),
             previous.as_ref(),
@@ -63,6 +65,17 @@ pub(crate) fn name_path<I: Interpreter>(
             target,
         )
         .ok_or_else(|| format!("no firing has the result of step {index}"))?;
+        if let Effect::Fired(state) | Effect::Pruned(Some(state)) = &effect {
+            let record = create_state_record(interpreter, state);
+            collect_field_names(&record, &mut field_names);
+            let hasher = StateHasher {
+                field_names: &field_names,
+            };
+            reference.state_checksum = Some(hasher.compute_state_checksum(&record));
+            reference.fields_checksum =
+                Some(hasher.compute_fields_checksum(previous_record.as_ref(), &record));
+            previous_record = Some(record);
+        }
         references.push(reference);
         last_effect = effect;
     }
@@ -111,6 +124,7 @@ pub(crate) fn name_path<I: Interpreter>(
         violation,
         start_state: references.next().ok_or("the path is empty")?,
         steps: references.collect(),
+        field_names,
     })
 }
 

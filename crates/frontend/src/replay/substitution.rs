@@ -1,111 +1,158 @@
-//! Recognizes steps that have moved: their rule blocks them, but another rule now takes them.
+//! Recognizes steps that have moved: their rule no longer takes them, but another rule does.
 
 use std::collections::HashSet;
-use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 
 use super::ending::close_loop;
+use super::state_checksums::{StateHasher, create_state_record};
 use super::walk::{Halt, Walk};
 use super::{ReplayOptions, check_claim};
 use crate::catalog::Catalogs;
-use crate::{Claim, Effect, Firing, Interpreter, Schedule};
+use crate::{Claim, Effect, Firing, Interpreter, Reference, Schedule};
 
-/// The steps of a search, beyond the length of the schedule.
-const MAX_STEP_COUNT: usize = 200_000;
-/// The same for the search in which any rule may take any blocked step.
-const MAX_UNRESTRICTED_STEP_COUNT: usize = 10_000;
-/// The steps that deciding a "stays possible" property counts as.
-const REGION_STEP_COUNT: usize = 500;
-/// Ends both searches, because a step can take arbitrarily long.
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
-/// The steps that are executed regardless of [`SEARCH_TIMEOUT`], beyond the length of the schedule.
-const MIN_STEP_COUNT: usize = 100;
+/// The rule evaluations of a search that must be complete. An outcome must not depend on the clock.
+const REQUIRED_SEARCH_BUDGET: usize = 2_000_000;
+/// The same for a search whose only purpose is to find steps that were both moved and edited.
+const OPTIONAL_SEARCH_BUDGET: usize = 20_000;
+/// The rule evaluations that a step counts as, since it evaluates every property.
+const STEP_COST: usize = 10;
+/// The same for deciding a "stays possible" property.
+const REGION_COST: usize = 5_000;
 
-/// Returns why the blocked steps of `schedule` may have moved: the violation occurs if other rules
-/// take them, or such a variant is undecided. `walk` has ended before the first of those steps.
-/// After a fix, the variants can span the whole model, so an incomplete search returns `None`.
+/// Returns why steps of `schedule` may have moved: the violation occurs if other rules take them, or
+/// that cannot be excluded. `walk` has run the schedule up to its end or its first blocked step.
 pub(super) fn find_moved_steps<I: Interpreter>(
     walk: Walk<I>,
     catalogs: &Catalogs,
     schedule: &Schedule,
     options: &ReplayOptions,
 ) -> Option<String> {
-    let path_index = walk.path.states.len();
-    let find_rule = |step| catalogs.rules.find_declaration(step).ok();
-    let step_rules: Vec<_> = schedule
-        .steps
-        .iter()
-        .map(find_rule)
-        .collect::<Option<_>>()?;
+    let references = Vec::from_iter(std::iter::once(&schedule.start_state).chain(&schedule.steps));
+    let find_declaration = |(index, reference)| {
+        (catalogs.get_step_catalog(index).find_declaration(reference))
+            .expect("the caller has resolved every step")
+    };
     let mut search = VariantSearch {
-        blocked_rule: match path_index {
-            0 => None,
-            _ => Some(*step_rules.get(path_index - 1)?),
+        declarations: (references.iter().copied().enumerate().map(find_declaration)).collect(),
+        references,
+        hasher: StateHasher {
+            field_names: &schedule.field_names,
         },
-        named_rules: step_rules.iter().copied().collect(),
-        step_rules,
         walk,
         catalogs,
         schedule,
         options,
-        remaining_step_count: MAX_STEP_COUNT + schedule.steps.len(),
-        executed_step_count: 0,
-        start_time: Instant::now(),
+        remaining_budget: 0,
     };
-    let mut result = search.find_violating_variant(path_index);
-    if result == Ok(false) {
-        // Several rules may have exchanged steps.
-        search.named_rules.clear();
-        search.remaining_step_count = MAX_UNRESTRICTED_STEP_COUNT + schedule.steps.len();
-        result = Ok(search.find_violating_variant(path_index) == Ok(true));
-    }
-    let cause = match result {
-        Ok(false) => return None,
-        Ok(true) => {
-            let rule = search.walk.path.steps[path_index].declaration;
-            let name = &catalogs.get_step_catalog(path_index).declarations[rule].name;
-            format!("the violation occurs if {name:?} takes its place")
-        }
-        Err(limit) => format!("it may have moved into another rule: {limit}"),
+    let (state_count, reference_count) = (search.walk.path.states.len(), search.references.len());
+    let has_checksum = |filter, index: usize| {
+        (search.walk.path.states.get(index))
+            .is_some_and(|state| search.compare_checksum(filter, index, state) == Some(true))
     };
-    Some(format!("step {path_index} no longer applies, but {cause}"))
+    let has_same_fields = has_checksum(Filter::SameFields, 0);
+    let divergence_index =
+        (0..reference_count).find(|&index| !has_checksum(Filter::SameState, index));
+    let blocked_index = (state_count < reference_count).then_some(state_count);
+    // Each search truncates the path at its index, so the indexes must not increase.
+    let searches = [
+        (
+            Filter::SameFields,
+            blocked_index.filter(|_| has_same_fields),
+            divergence_index != blocked_index,
+        ),
+        (Filter::None, blocked_index, !has_same_fields),
+        (
+            Filter::SameState,
+            divergence_index.filter(|_| has_same_fields),
+            true,
+        ),
+    ];
+    searches
+        .into_iter()
+        .find_map(|(filter, index, is_required)| {
+            let index = index?;
+            search.remaining_budget = STEP_COST * reference_count
+                + match is_required {
+                    true => REQUIRED_SEARCH_BUDGET,
+                    false => OPTIONAL_SEARCH_BUDGET,
+                };
+            let cause = match search.find_violating_variant(filter, index) {
+                Ok(true) => {
+                    let rule = search.walk.path.steps[index].declaration;
+                    let name = &catalogs.get_step_catalog(index).declarations[rule].name;
+                    format!("the violation occurs if {name:?} takes its place")
+                }
+                Err(limit) if is_required && filter == Filter::None => format!(
+                    "it may have moved into another rule: the schedule has no checksums of this \
+                 model's variables, and {limit}"
+                ),
+                Err(limit) if is_required => {
+                    format!("it may have moved into another rule: {limit}")
+                }
+                _ => return None,
+            };
+            Some(match Some(index) == blocked_index {
+                true => format!("step {index} no longer applies, but {cause}"),
+                false => format!("step {index} now leads to another state, but {cause}"),
+            })
+        })
 }
 
-/// A depth-first search through the variants of a schedule, in which substitutes take the blocked steps.
+/// Selects the firings that may substitute for a step.
+#[derive(Clone, Copy, PartialEq)]
+enum Filter {
+    /// Any firing of another rule, for a blocked step.
+    None,
+    /// Of those, the ones that match [`Reference::fields_checksum`].
+    SameFields,
+    /// Any firing that matches [`Reference::state_checksum`], for every step.
+    SameState,
+}
+
+/// A depth-first search through the variants of a schedule, in which substitutes take some steps.
 struct VariantSearch<'a, 'w, I: Interpreter> {
     walk: Walk<'w, I>,
     catalogs: &'a Catalogs<'a>,
     schedule: &'a Schedule,
     options: &'a ReplayOptions<'a>,
-    /// The rule of each step of `schedule`.
-    step_rules: Vec<usize>,
-    /// The rules that may only take steps of `blocked_rule`.
-    named_rules: HashSet<usize>,
-    /// The rule of the first blocked step, or `None` if the start state is blocked.
-    blocked_rule: Option<usize>,
-    /// Decreases with each executed step and each listed substitute.
-    remaining_step_count: usize,
-    executed_step_count: usize,
-    start_time: Instant,
+    hasher: StateHasher<'a>,
+    /// The start state and the steps of `schedule`, by path index.
+    references: Vec<&'a Reference>,
+    /// The declaration of each of `references`.
+    declarations: Vec<usize>,
+    /// In rule evaluations.
+    remaining_budget: usize,
 }
 
 impl<I: Interpreter> VariantSearch<'_, '_, I> {
     /// Returns whether a variant has the claimed violation, and leaves its path in `self.walk`. The
-    /// error says why a variant is undecided. `blocked_index` is the path index of the first blocked step.
-    fn find_violating_variant(&mut self, blocked_index: usize) -> Result<bool, String> {
-        // The verdict on a lasso depends on its whole path, so equal states cannot be merged.
+    /// error says why the search is incomplete. `first_index` is the path index of the first substitute.
+    fn find_violating_variant(
+        &mut self,
+        filter: Filter,
+        first_index: usize,
+    ) -> Result<bool, String> {
+        // The verdict on a lasso depends on its whole path, so only equal paths can be merged.
         let max_visited_count = match self.schedule.violation {
+            _ if filter == Filter::SameState => self
+                .options
+                .state_limit
+                .saturating_add(self.references.len()),
             Claim::Lasso { .. } => 0,
             _ => self.options.state_limit,
         };
         self.walk.last_index = Some(self.schedule.steps.len());
-        self.truncate_path(blocked_index);
-        let (mut pending, mut visited) = (self.list_substitutes(), HashSet::new());
-        while let Some((index, rule, firing)) = pending.pop()
-            && self.has_budget()
-        {
-            self.executed_step_count += 1;
+        self.truncate_path(first_index);
+        let (mut pending, mut visited) = (self.list_substitutes(filter), HashSet::new());
+        let mut limit = None;
+        while let Some((index, rule, firing)) = pending.pop() {
+            if self.remaining_budget == 0 {
+                return Err(format!(
+                    "trying all rules takes more than {REQUIRED_SEARCH_BUDGET} evaluations"
+                ));
+            }
+            self.consume_budget(STEP_COST);
             self.truncate_path(index);
             let mut result = self.walk.apply_firing(rule, firing);
             while result.is_ok() {
@@ -118,26 +165,27 @@ impl<I: Interpreter> VariantSearch<'_, '_, I> {
                     visited.insert(key);
                 }
                 let Some(step) = self.schedule.steps.get(index) else {
-                    result = match self.check_ending() {
-                        Err(Halt::Undecided(limit)) => return Err(limit),
-                        result => result,
-                    };
+                    result = self.check_ending();
                     break;
                 };
-                self.consume_steps(1);
-                result = self.walk.run_step(step);
-                // A step is undecided if its rule no longer has its parameters or its choice.
-                if matches!(result, Err(Halt::Blocked(_) | Halt::Undecided(_)))
-                    && self.walk.path.get_length() == index
-                {
-                    pending.extend(self.list_substitutes());
+                if filter != Filter::SameState {
+                    self.consume_budget(STEP_COST);
+                    result = self.walk.run_step(step);
+                }
+                // The step was not run or is blocked, or its rule no longer has its parameters or its choice.
+                if self.walk.path.get_length() == index {
+                    pending.extend(self.list_substitutes(filter));
+                    result = Ok(());
+                    break;
                 }
             }
-            if matches!(result, Err(Halt::Reproduced(_))) {
-                return Ok(true);
+            match result {
+                Err(Halt::Reproduced(_)) => return Ok(true),
+                Err(Halt::Undecided(reason)) => limit = limit.or(Some(reason)),
+                _ => {}
             }
         }
-        Ok(false)
+        limit.map_or(Ok(false), Err)
     }
 
     fn truncate_path(&mut self, state_count: usize) {
@@ -145,15 +193,8 @@ impl<I: Interpreter> VariantSearch<'_, '_, I> {
         self.walk.path.states.truncate(state_count);
     }
 
-    fn consume_steps(&mut self, step_count: usize) {
-        self.executed_step_count += step_count;
-        self.remaining_step_count = self.remaining_step_count.saturating_sub(step_count);
-    }
-
-    fn has_budget(&self) -> bool {
-        self.remaining_step_count > 0
-            && (self.executed_step_count < MIN_STEP_COUNT + self.schedule.steps.len()
-                || self.start_time.elapsed() < SEARCH_TIMEOUT)
+    fn consume_budget(&mut self, evaluation_count: usize) {
+        self.remaining_budget = self.remaining_budget.saturating_sub(evaluation_count);
     }
 
     /// Checks the claim at the end of a variant that has all of its steps.
@@ -168,7 +209,7 @@ impl<I: Interpreter> VariantSearch<'_, '_, I> {
                 None => return Ok(()),
             },
             Claim::Liveness(_) => {
-                self.consume_steps(REGION_STEP_COUNT);
+                self.consume_budget(REGION_COST);
                 length
             }
             _ => length,
@@ -184,7 +225,7 @@ impl<I: Interpreter> VariantSearch<'_, '_, I> {
         let create_reference = |index: usize| {
             let step = &self.walk.path.steps[index + 1];
             let texts = step.arguments.iter().map(|it| it.format_text(notation));
-            match step.declaration == self.step_rules[index] {
+            match step.declaration == self.declarations[index + 1] {
                 true => self.schedule.steps[index].clone(),
                 false => self
                     .catalogs
@@ -194,48 +235,60 @@ impl<I: Interpreter> VariantSearch<'_, '_, I> {
         };
         let steps = (loop_start..length).map(create_reference).collect_vec();
         let loop_start = close_loop(&mut self.walk, &steps).ok();
-        self.consume_steps(self.walk.path.get_length() - length);
+        self.consume_budget(STEP_COST * (self.walk.path.get_length() - length));
         Ok(loop_start)
     }
 
+    /// Returns whether `state`, at `path_index` of the path, has the checksum that `filter` names, or
+    /// `None` if the schedule has no such checksum.
+    fn compare_checksum(
+        &self,
+        filter: Filter,
+        path_index: usize,
+        state: &I::State,
+    ) -> Option<bool> {
+        let reference = self.references[path_index];
+        let create_record = |state| create_state_record(self.walk.interpreter, state);
+        match filter {
+            Filter::None => None,
+            Filter::SameFields => reference.fields_checksum.as_ref().map(|expected| {
+                let previous = self.walk.path.states[..path_index]
+                    .last()
+                    .map(create_record);
+                *expected
+                    == (self.hasher)
+                        .compute_fields_checksum(previous.as_ref(), &create_record(state))
+            }),
+            Filter::SameState => (reference.state_checksum.as_ref()).map(|expected| {
+                *expected == self.hasher.compute_state_checksum(&create_record(state))
+            }),
+        }
+    }
+
     /// Lists the firings that may take the next step, each with the path index of that step and its
-    /// declaration. Those of the declarations nearest to the blocked one come last, unless others
-    /// change the same variables as an earlier step of the blocked rule.
-    fn list_substitutes(&mut self) -> Vec<Substitute<I::State>> {
+    /// declaration. Those of the declarations nearest to the step's own come last.
+    fn list_substitutes(&mut self, filter: Filter) -> Vec<Substitute<I::State>> {
         let (interpreter, path) = (self.walk.interpreter, &self.walk.path);
         let (path_index, state) = (path.states.len(), path.states.last());
         let catalog = self.catalogs.get_step_catalog(path_index);
-        let own_rule = match path_index {
-            0 => (catalog.find_declaration(&self.schedule.start_state))
-                .expect("a blocked start state has a declaration"),
-            _ => self.step_rules[path_index - 1],
-        };
-        // A fix also blocks the steps that depend on the first blocked one. With any rule in place of
-        // those, this would be a search of the whole model.
-        let is_unrestricted = path_index == 0 || Some(own_rule) == self.blocked_rule;
-        let mut substitutes = (0..catalog.declarations.len())
-            .filter(|rule| *rule != own_rule)
-            .filter(|rule| is_unrestricted || !self.named_rules.contains(rule))
+        let (own_rule, mut evaluation_count) = (self.declarations[path_index], 0);
+        let substitutes = (0..catalog.declarations.len())
+            .filter(|rule| filter == Filter::SameState || *rule != own_rule)
             .sorted_by_key(|rule| rule.abs_diff(own_rule))
             .rev()
             .flat_map(|rule| {
                 let firings = interpreter.fire_declaration(rule, &[], state);
+                evaluation_count += firings.len();
                 firings.into_iter().map(move |it| (path_index, rule, it))
             })
-            .filter(|(.., it)| !matches!(it.effect, Effect::Disabled | Effect::Pruned(None)))
+            .filter(|(.., firing)| match firing.get_successor() {
+                Some(successor) => {
+                    self.compare_checksum(filter, path_index, successor) != Some(false)
+                }
+                None => matches!(firing.effect, Effect::Failed(_)),
+            })
             .collect_vec();
-        if let Some(index) = (1..path_index).find(|&it| path.steps[it].declaration == own_rule) {
-            let has_same_changes = |successor: &I::State| {
-                (0..interpreter.get_outline().variables.len()).all(|variable| {
-                    let is_equal = |index: usize, next| {
-                        interpreter.has_equal_variable(&path.states[index - 1], next, variable)
-                    };
-                    is_equal(index, &path.states[index]) == is_equal(path_index, successor)
-                })
-            };
-            substitutes.sort_by_cached_key(|it| it.2.get_successor().is_none_or(has_same_changes));
-        }
-        self.remaining_step_count = self.remaining_step_count.saturating_sub(substitutes.len());
+        self.consume_budget(evaluation_count);
         substitutes
     }
 }

@@ -14,6 +14,5 @@ A worker then leads, as in `fixlog2-outdated-coordinators-never-elect`. Until th
 
 **Cost.** None.
 
-**Open.** A third or fewer do not end it, because they look exactly like nodes that missed a restore:
-`known_issue_one_current_worker_ends_the_leader_of_a_restored_image`. A generation records only its highest node id, so
-removed nodes count towards the total.
+**Later change.** Since a log [records its restores](fixlog3-late-nodes-undo-restore.md), one announcement is enough:
+`one_current_worker_ends_the_leader_of_a_restored_image`.

@@ -16,5 +16,6 @@ assertion of `wiped_voters_do_not_form_a_new_cluster_beside_a_log`.
 
 **Cost.** One more file in the data directory. A backup in a directory that still has it needs all nodes.
 
-**Open.** A log of an earlier release has no such file until its node is first admitted:
-`known_issue_a_lagging_log_without_a_marker_waits_for_the_missing_nodes`.
+**Logs of earlier releases** have no such file until their node is first admitted, and those releases wrote no other file on every node. Such a log
+is equal to a backup, which must resume. The later runs are [imported](durability-restored-images-lose-results.md) when their nodes return:
+`the_runs_that_a_lagging_log_without_a_marker_lacks_are_imported_once`.

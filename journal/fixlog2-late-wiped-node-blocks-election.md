@@ -14,5 +14,5 @@ Old disks and nodes that were down cannot account for so many.
 
 **Cost.** None.
 
-**Open.** With fewer, the file may be right, so the nodes wait and log why:
-`known_issue_two_thirds_recover_beside_a_wiped_node_that_missed_a_restore`.
+**With fewer,** the [restore id](fixlog3-late-nodes-undo-restore.md) decides:
+`two_thirds_recover_beside_a_wiped_node_that_missed_a_restore`.

@@ -14,5 +14,5 @@ peer.
 **Cost.** After the restore of a backup from before its removal, a node exits if it reaches only a node that missed the
 restore for 20 s. It can be started again.
 
-**Open.** Removed nodes that answer each other still need a third:
-`known_issue_removed_nodes_that_answer_each_other_exit_after_one_refusal`.
+**Removed nodes that answer each other** kept running. An answer now says whether its sender is refused too, and then does not count:
+`removed_nodes_that_answer_each_other_exit_after_one_refusal`.

@@ -20,9 +20,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::NodeId;
 use crate::config::{ClusterConfig, Role};
-use crate::log::get_unix_time_ms;
 use crate::net::{Acceptor, BuildCheck, Network, Principal, Service};
-use crate::raft::{Disk, LogMember, OutdatedLog, report_loading};
+use crate::raft::{Disk, LogMember, OutdatedLog, rename_outdated_log, report_loading};
 use crate::scheduler::Scheduler;
 use crate::server::Server;
 use crate::store::{ForeignLog, Store};
@@ -123,8 +122,7 @@ fn restart_without_log(
     run_count: Option<usize>,
     cause: &anyhow::Error,
 ) -> io::Result<Infallible> {
-    let new_path = log_path.with_extension(format!("outdated-{}.redb", get_unix_time_ms()));
-    std::fs::rename(log_path, &new_path)?;
+    let new_path = rename_outdated_log(log_path)?;
     tracing::warn!(path = %new_path.display(), run_count, "{cause}; renamed it, and restarting");
     // The path of a binary that was replaced no longer exists.
     let program = std::env::current_exe().ok().filter(|path| path.exists());

@@ -103,7 +103,10 @@ impl Server {
             }
             Request::DeleteRuns(handles) => self.delete_runs(handles).await,
             Request::Submit(submission) => self.submit_run(submission).await,
-            Request::GetRun { run, wait } => self.wait_for_run(run, wait.min(IDLE_TIMEOUT)).await,
+            Request::GetRun { run, wait } => {
+                let run = self.resolve_handle(run).await?;
+                self.wait_for_run(run, wait.min(IDLE_TIMEOUT)).await
+            }
             Request::Cancel(run) => self.cancel_run(run).await,
             Request::ListRuns { max_count } => self.list_runs(max_count).await,
             Request::GetStatus => self.get_status().await,
@@ -164,6 +167,7 @@ impl Server {
                 submitted_at_ms: get_unix_time_ms(),
                 ..Submission::clone(&submission)
             }),
+            term: self.member.get_unique_term(),
         };
         let id = self.member.propose_command(command).await?;
         let state = self.get_state();
@@ -177,6 +181,7 @@ impl Server {
     }
 
     async fn cancel_run(&self, run: RunHandle) -> Result<Response, RequestError> {
+        let run = self.resolve_handle(run).await?;
         self.wait_for_run(run, Duration::ZERO).await?;
         let get_progress = || {
             self.scheduler
@@ -205,6 +210,15 @@ impl Server {
         };
         self.propose_if_active(command).await?;
         self.get_run(run).await
+    }
+
+    /// Returns `handle` with the current id of its run.
+    async fn resolve_handle(&self, handle: RunHandle) -> io::Result<RunHandle> {
+        let state = self.get_state();
+        (self
+            .member
+            .read_store(move |store| store.resolve_handle(&state, handle)))
+        .await
     }
 
     fn get_state(&self) -> Arc<LogState> {

@@ -35,8 +35,8 @@ pub enum ClientError {
     #[error("{0}")]
     Overloaded(String),
     #[error(
-        "the leader's log has no run {0}; if nodes were restored from an old copy, use the current \
-         cluster file and submit the run again"
+        "the leader's log has no run {0}; if nodes were restored or wiped, it returns once a node \
+         that holds it has rejoined the cluster"
     )]
     LostRun(RunHandle),
 }

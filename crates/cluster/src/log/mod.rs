@@ -2,6 +2,7 @@
 
 mod deletion;
 mod handle;
+mod origins;
 mod recent_requests;
 mod run;
 mod state;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use deletion::{Selection, SelectionError};
 pub use handle::RunHandle;
+pub use origins::{Deletions, ExportedRun, RunOrigins};
 pub use run::*;
 pub use state::*;
 

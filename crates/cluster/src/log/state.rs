@@ -8,7 +8,7 @@ use fleetcheck_job::{Adjustments, JobError};
 use serde::{Deserialize, Serialize};
 
 use super::recent_requests::RecentRequests;
-use super::{Ending, Outcome, Run, Submission};
+use super::{Deletions, Ending, ExportedRun, Outcome, Run, RunOrigins, Submission};
 use crate::{NodeId, RunId};
 
 /// The limit on runs that are queued or running.
@@ -25,6 +25,9 @@ pub enum Command {
         /// In the command, so that a change of the limit never changes how a log replays.
         #[serde(default = "get_version_1_queue_length")]
         max_queue_length: usize,
+        /// The term of the leader. See [`RunOrigins`].
+        #[serde(default)]
+        term: u64,
     },
     Cancel {
         run: RunId,
@@ -62,6 +65,10 @@ pub enum Command {
     AnnounceViolation { run: RunId, result: Arc<str> },
     /// Discards what builds other than `build_id` computed for the runs that have not ended.
     ResetRuns { build_id: String },
+    /// Adds a run of a diverged log under the next id, unless this log has or had that run.
+    ImportRun(Arc<ExportedRun>),
+    /// Applies the deletions of a diverged log to the runs that are imported, now or later.
+    ImportDeletions(Deletions),
 }
 
 fn get_version_1_queue_length() -> usize {
@@ -73,6 +80,7 @@ impl Command {
         Self::Submit {
             submission: Arc::new(submission),
             max_queue_length: MAX_QUEUE_LENGTH,
+            term: 0,
         }
     }
 }
@@ -118,6 +126,8 @@ pub struct LogState {
     pub deleted_runs: RunIdSet,
     #[serde(default)]
     pub recent_requests: RecentRequests,
+    #[serde(default)]
+    pub origins: Arc<RunOrigins>,
 }
 
 impl LogState {
@@ -145,7 +155,21 @@ impl LogState {
             Command::Submit {
                 submission,
                 max_queue_length,
-            } => (self.enqueue_run(submission, max_queue_length)?, None),
+                term,
+            } => {
+                let id = self.last_run_id + 1;
+                self.enqueue_run(Run::new(id, submission.clone()), max_queue_length)?;
+                self.recent_requests.insert_response(&submission, Some(id));
+                Arc::make_mut(&mut self.origins).insert_submission(id, term);
+                (id, None)
+            }
+            Command::ImportRun(exported) => return self.import_run(&exported),
+            Command::ImportDeletions(deletions) => {
+                let ids = Arc::make_mut(&mut self.origins).import_deletions(deletions);
+                self.queue.retain(|run| !ids.contains(&run.id));
+                self.deleted_runs.extend(ids);
+                (self.last_run_id, None)
+            }
             Command::DeleteRuns(ids) => {
                 let is_unfinished = self.queue.iter().any(|run| ids.contains(&run.id));
                 if is_unfinished || ids.iter().any(|range| *range.end() > self.last_run_id) {
@@ -218,24 +242,53 @@ impl LogState {
         })
     }
 
-    fn enqueue_run(
-        &mut self,
-        submission: Arc<Submission>,
-        max_queue_length: usize,
-    ) -> Result<RunId, Rejection> {
+    pub fn export_run(&self, run: Run) -> ExportedRun {
+        let origin = self.origins.get_origin(run.id);
+        ExportedRun { run, origin }
+    }
+
+    fn import_run(&mut self, exported: &ExportedRun) -> Result<Effect, Rejection> {
+        let run_id = self.last_run_id + 1;
+        let run = Run {
+            id: run_id,
+            ..exported.run.clone()
+        };
+        let ended_run = if run.outcome.is_some() {
+            self.last_run_id = run_id;
+            Some(run)
+        } else {
+            self.enqueue_run(run, MAX_QUEUE_LENGTH)?;
+            None
+        };
+        Arc::make_mut(&mut self.origins).insert_import(run_id, exported);
+        Ok(Effect { run_id, ended_run })
+    }
+
+    /// Replaces the active run `id` with `ended_run`, which is the same run in a diverged log.
+    pub fn finish_imported_run(&mut self, id: RunId, ended_run: &Run) -> Result<Effect, Rejection> {
+        self.queue.remove(self.find_index(id)?);
+        Ok(Effect {
+            run_id: id,
+            ended_run: Some(Run {
+                id,
+                ..ended_run.clone()
+            }),
+        })
+    }
+
+    /// `run` must have the next id.
+    fn enqueue_run(&mut self, run: Run, max_queue_length: usize) -> Result<(), Rejection> {
         let queued = self.queue.iter().map(|run| &run.submission);
         let model_bytes: usize = queued
-            .chain([&submission])
+            .chain([&run.submission])
             .flat_map(|submission| submission.spec.list_texts().map(str::len))
             .sum();
         if self.queue.len() >= max_queue_length || model_bytes > MAX_QUEUE_MIB << 20 {
             return Err(Rejection::QueueFull);
         }
-        self.last_run_id += 1;
-        (self.recent_requests).insert_response(&submission, Some(self.last_run_id));
-        self.queue
-            .push_back(Arc::new(Run::new(self.last_run_id, submission)));
-        Ok(self.last_run_id)
+        self.last_run_id = run.id;
+        self.queue.push_back(Arc::new(run));
+        Ok(())
     }
 
     /// Returns run `id` if `accepts(epoch, its epoch)` holds.

@@ -6,10 +6,13 @@
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 
-use tokio::time::sleep;
+use tokio::time::timeout;
 
+use super::membership::MembershipEdit;
 use super::replica::Replica;
+use crate::generation::RestoreId;
 use crate::store::Store;
 
 pub fn get_marker_path(log_path: &Path) -> PathBuf {
@@ -20,10 +23,27 @@ pub fn has_marker(store: &Store) -> io::Result<bool> {
     get_marker_path(store.get_path()).try_exists()
 }
 
-/// Creates the marker file, for a restored log only after this node's admission. Returns on failure.
+/// Gives the log a new [`RestoreId`]. Returns whether that is committed.
+async fn commit_restore(replica: &Replica) -> bool {
+    let edit = MembershipEdit::RecordRestore(RestoreId::create_random());
+    let result = replica.raft.change_membership(edit, true).await;
+    result
+        .inspect(|_| tracing::info!("restored the log from a backup"))
+        .is_ok()
+}
+
+/// Creates the marker file, for a restored log only once a quorum holds a log. Returns on failure.
 pub async fn mark_log_as_used(replica: &Replica) -> anyhow::Error {
+    let mut leader = replica.watch_leader();
     while replica.is_backup() {
-        sleep(replica.timing.heartbeat).await;
+        _ = timeout(replica.timing.heartbeat, leader.changed()).await;
+        let current_leader = leader.borrow().clone();
+        if current_leader.is_some()
+            && replica.is_restore_pending.load(Ordering::Relaxed)
+            && (!replica.is_self(&current_leader) || commit_restore(replica).await)
+        {
+            replica.is_restore_pending.store(false, Ordering::Relaxed);
+        }
     }
     let create_marker = |store: &Store| {
         if !has_marker(store)? {

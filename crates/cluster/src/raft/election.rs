@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Result, bail};
 use futures::StreamExt;
@@ -236,6 +237,7 @@ impl Elections {
             let incarnations = voters.map(|node| (node, poll.positions[&node].incarnation));
             issuer.issue(incarnations, own.last_log_id);
         }
+        (self.replica.is_restore_pending).fetch_or(poll.is_restore(), Ordering::Relaxed);
         _ = self.replica.raft.trigger().elect(false).await;
         self.wait_for_election(max_term.get_counter()).await;
     }

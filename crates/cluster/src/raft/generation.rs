@@ -12,7 +12,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Once};
 
 use openraft::async_runtime::WatchReceiver;
-use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
 use super::membership_manager::MembershipManager;
@@ -46,8 +45,6 @@ struct FileUpdate {
 pub struct GenerationFence {
     replica: Arc<Replica>,
     conflict_warning: Once,
-    /// The proven generation of each node that has announced itself with one that this log lacks.
-    announced_generations: Mutex<BTreeMap<NodeId, Generation>>,
 }
 
 impl GenerationFence {
@@ -55,7 +52,6 @@ impl GenerationFence {
         Self {
             replica,
             conflict_warning: Once::new(),
-            announced_generations: Mutex::default(),
         }
     }
 
@@ -82,17 +78,13 @@ impl GenerationFence {
         }
     }
 
-    /// Adopts the generation of `sender` once more than a third of its nodes have announced it. Fewer
-    /// may have missed a restore.
-    pub fn record_announcement(&self, node_id: NodeId, sender: &Generations) {
-        let generation = sender.get_proven();
-        let mut announced = self.announced_generations.lock();
-        announced.insert(node_id, generation.clone());
-        let holders = announced
-            .values()
-            .filter(|other| other.includes(&generation));
-        let node_count = (generation.get_node_count()).max(self.replica.config.nodes.len());
-        if holders.count() > node_count / 3 {
+    /// Adopts the generation of `sender`, unless that node has missed a restore. Only a leader is
+    /// certain to know of the last restore.
+    pub fn record_announcement(&self, sender: &Generations) {
+        if self.replica.is_leader()
+            && !self.replica.is_backup()
+            && !self.replica.get_position().has_discarded(&sender.settled)
+        {
             self.adopt_generation(sender);
         }
     }

@@ -16,6 +16,7 @@ use openraft::membership::{
 use serde::{Deserialize, Serialize};
 
 use crate::config::NodeConfig;
+use crate::generation::RestoreId;
 use crate::{Generation, NodeId};
 
 type LibraryMembership = openraft::Membership<NodeId, NodeConfig>;
@@ -52,6 +53,8 @@ impl QuorumIntersection<Self> for Majorities {
 pub struct Membership {
     members: LibraryMembership,
     pub generation: Generation,
+    #[serde(default)]
+    pub restore_id: RestoreId,
 }
 
 impl Membership {
@@ -59,7 +62,7 @@ impl Membership {
     pub fn new(voters: BTreeSet<NodeId>, nodes: BTreeMap<NodeId, NodeConfig>) -> Self {
         Self {
             members: LibraryMembership::new(vec![voters], nodes).expect("every voter is a node"),
-            generation: Generation::default(),
+            ..Self::default()
         }
     }
 
@@ -72,6 +75,7 @@ impl Membership {
         Self {
             members,
             generation,
+            restore_id: self.restore_id,
         }
     }
 }
@@ -130,7 +134,25 @@ impl RaftMembership for Membership {
     }
 }
 
-impl RaftMembershipEdit<Membership> for ChangeMembers<NodeId, NodeConfig> {
+#[derive(Debug)]
+pub enum MembershipEdit {
+    ChangeMembers(ChangeMembers<NodeId, NodeConfig>),
+    RecordRestore(RestoreId),
+}
+
+impl From<ChangeMembers<NodeId, NodeConfig>> for MembershipEdit {
+    fn from(change: ChangeMembers<NodeId, NodeConfig>) -> Self {
+        Self::ChangeMembers(change)
+    }
+}
+
+impl fmt::Display for MembershipEdit {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Debug::fmt(self, formatter)
+    }
+}
+
+impl RaftMembershipEdit<Membership> for MembershipEdit {
     type Error = Infallible;
 
     fn apply(
@@ -138,9 +160,18 @@ impl RaftMembershipEdit<Membership> for ChangeMembers<NodeId, NodeConfig> {
         membership: &Membership,
         retain: bool,
     ) -> Result<Membership, MembershipError<NodeId, Infallible>> {
-        let members = self.apply(&membership.members, retain)?;
+        let members = match self {
+            Self::ChangeMembers(change) => change.apply(&membership.members, retain)?,
+            Self::RecordRestore(restore_id) => {
+                return Ok(Membership {
+                    restore_id,
+                    ..membership.clone()
+                });
+            }
+        };
         let node_count = members.nodes().last().map_or(0, |(id, _)| id + 1);
-        let generation = membership.generation.create_successor(node_count);
+        let generation =
+            (membership.generation).create_successor(node_count, membership.restore_id);
         Ok(membership.create_successor(members, generation))
     }
 }

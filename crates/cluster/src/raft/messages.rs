@@ -10,7 +10,8 @@ use super::history::{LogContent, LogSummary};
 use super::term::Term;
 use super::types::{Applied, LogId, SnapshotMeta, Types, Vote};
 use crate::config::NodeConfig;
-use crate::log::{Leader, Run};
+use crate::generation::RestoreId;
+use crate::log::{Command, Leader, Run};
 use crate::{Generation, NodeId, RunId};
 
 pub const MAX_FRAME_BYTES: usize = 1 << 30;
@@ -63,6 +64,8 @@ pub enum Request {
     VerifyLeader(LogSummary),
     /// Asks one incarnation to replace its log, which has forked from that of most nodes.
     ReplaceLog(Incarnation),
+    /// Asks the leader to commit these imports from a renamed log.
+    Import(Vec<Command>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -101,7 +104,11 @@ pub struct Position {
     pub may_lead: bool,
     /// The node's last poll reached too few nodes for a recovery.
     pub is_isolated: bool,
+    /// A peer has refused the node's credential as that of a removed node.
+    pub is_refused: bool,
     pub generations: Generations,
+    /// The last restore in the node's log.
+    pub restore_id: RestoreId,
     pub term: Term,
     pub last_log_id: Option<LogId>,
     pub content: LogContent,
@@ -112,6 +119,13 @@ pub struct Position {
     pub is_electing: bool,
     /// Time since the node started or last heard from a leader.
     pub leaderless_time: Duration,
+}
+
+impl Position {
+    /// Whether `generation` belongs to the history that the restore of the node's log has discarded.
+    pub fn has_discarded(&self, generation: &Generation) -> bool {
+        generation.is_discarded_by(&self.generations.stored, self.restore_id)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

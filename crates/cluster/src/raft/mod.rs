@@ -13,6 +13,7 @@ mod generation;
 mod handover;
 mod history;
 mod history_guard;
+mod import;
 mod leader_monitor;
 mod leadership;
 mod link;
@@ -33,7 +34,6 @@ mod transport;
 mod types;
 mod voter_poll;
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -47,6 +47,8 @@ use self::generation::GenerationFence;
 pub use self::generation::OutdatedLog;
 use self::handover::hand_over_leadership;
 use self::history_guard::HistoryGuard;
+use self::import::RunImporter;
+pub use self::import::rename_outdated_log;
 use self::leader_monitor::track_leadership;
 use self::link::Connector;
 pub use self::loading::report_loading;
@@ -56,7 +58,6 @@ pub use self::messages::Generations;
 use self::replica::Replica;
 use self::service::LogService;
 use self::state_machine::StateMachine;
-use self::types::Payload;
 use crate::config::ClusterConfig;
 use crate::log::{Command, Leader, LogState, ProposeError};
 use crate::net::BuildCheck;
@@ -103,6 +104,7 @@ impl LogMember {
             guard: HistoryGuard::new(replica.clone(), fence.clone(), elections.clone()),
             elections: elections.clone(),
             membership: membership.clone(),
+            importer: RunImporter::new(replica.clone(), membership.clone(), runs.clone()),
         });
         Ok(Arc::new(Self {
             membership,
@@ -129,6 +131,7 @@ impl LogMember {
             error = self.membership.maintain_membership() => error,
             error = compact_log(&replica.raft, &replica.disk, self.watch_state()) => error,
             error = self.membership.wait_for_own_removal() => error,
+            error = self.service.importer.import_renamed_logs(self.get_build_id()) => error,
             error = hand_over_leadership(replica, &self.membership, self.watch_state()) => error,
         }
     }
@@ -154,15 +157,12 @@ impl LogMember {
     /// Commits and applies `command`, and returns the id of its run. On return, the state shows
     /// the command's effect. Waits for as long as this node leads without a quorum.
     pub async fn propose_command(&self, command: Command) -> Result<RunId, ProposeError> {
-        let mut leader = self.replica.watch_leader();
-        tokio::select! {
-            biased;
-            _ = leader.wait_for(|leader| !self.replica.is_self(leader)) => Err(ProposeError::NotLeader),
-            result = self.replica.raft.client_write(Payload::Run(command)) => {
-                let response = result.ok().and_then(|response| response.data);
-                Ok(response.ok_or(ProposeError::NotLeader)??)
-            }
-        }
+        self.replica.propose_command(command).await
+    }
+
+    /// Returns the current term with its nonce, which no other log of this cluster has.
+    pub fn get_unique_term(&self) -> u64 {
+        self.replica.get_term().into()
     }
 
     /// The state that this node has applied. It is current while this node is the leader.
@@ -197,18 +197,7 @@ impl LogMember {
     /// Returns the nodes whose disks are nearly full, if the log could not survive their loss and
     /// one more.
     pub fn find_disk_shortage(&self) -> Option<Vec<NodeId>> {
-        let mut nodes = self.replica.transport.low_disk_nodes.lock().clone();
-        nodes.remove(&self.replica.node_id);
-        nodes.extend(
-            self.replica
-                .disk
-                .store
-                .is_disk_low()
-                .then_some(self.replica.node_id),
-        );
-        let voters = BTreeSet::from_iter(self.replica.get_membership().voter_ids());
-        let nodes = Vec::from_iter(&nodes & &voters);
-        (3 * nodes.len() >= voters.len()).then_some(nodes)
+        self.replica.find_disk_shortage()
     }
 
     pub fn is_self(&self, leader: &Option<Leader>) -> bool {

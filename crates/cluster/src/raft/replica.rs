@@ -1,6 +1,8 @@
 //! This node's openraft instance, with the state that all components of a member share.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
 use openraft::async_runtime::WatchReceiver;
@@ -24,10 +26,10 @@ use super::state_machine::{Raft, StateMachine};
 use super::term::Term;
 use super::timing::Timing;
 use super::transport::Transport;
-use super::types::{LogId, StoredMembership, Vote};
+use super::types::{LogId, Payload, StoredMembership, Vote};
 use crate::config::{ClusterConfig, NodeConfig};
-use crate::log::{Leader, ProposeError};
-use crate::{Generation, NodeId};
+use crate::log::{Command, Leader, ProposeError};
+use crate::{Generation, NodeId, RunId};
 
 /// A disk that completes no task in this many failure timeouts has stalled.
 const DISK_STALL_FACTOR: u32 = 4;
@@ -71,6 +73,10 @@ pub struct Replica {
     pub replacement_cause: watch::Sender<Option<OutdatedLog>>,
     /// This process started on a log without a marker file. See the `backup` module.
     is_restored: bool,
+    /// This node has started an election from a backup, and the log does not record that restore yet.
+    pub is_restore_pending: AtomicBool,
+    /// A peer has refused this node's credential as that of a removed node.
+    pub is_refused: AtomicBool,
     /// When the last successful confirmation of this node's leadership began.
     confirmed_at: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -123,6 +129,8 @@ impl Replica {
             disk,
             transport,
             gate: Gate::new(),
+            is_restore_pending: false.into(),
+            is_refused: false.into(),
             replacement_cause: watch::Sender::default(),
             confirmed_at: None.into(),
             leadership: Leadership::new(timing.lease),
@@ -150,6 +158,31 @@ impl Replica {
         result.map_err(|_| ProposeError::NotLeader)?;
         *confirmed_at = Some(started_at);
         Ok(())
+    }
+
+    pub async fn propose_command(&self, command: Command) -> Result<RunId, ProposeError> {
+        let mut leader = self.watch_leader();
+        tokio::select! {
+            biased;
+            _ = leader.wait_for(|leader| !self.is_self(leader)) => Err(ProposeError::NotLeader),
+            result = self.raft.client_write(Payload::Run(command)) => {
+                let response = result.ok().and_then(|response| response.data);
+                Ok(response.ok_or(ProposeError::NotLeader)??)
+            }
+        }
+    }
+
+    pub fn find_disk_shortage(&self) -> Option<Vec<NodeId>> {
+        let mut nodes = self.transport.low_disk_nodes.lock().clone();
+        nodes.remove(&self.node_id);
+        nodes.extend(self.disk.store.is_disk_low().then_some(self.node_id));
+        let voters = BTreeSet::from_iter(self.get_membership().voter_ids());
+        let nodes = Vec::from_iter(&nodes & &voters);
+        (3 * nodes.len() >= voters.len()).then_some(nodes)
+    }
+
+    pub fn get_term(&self) -> Term {
+        self.raft.metrics().borrow_watched().current_term
     }
 
     pub fn is_self(&self, leader: &Option<Leader>) -> bool {
@@ -204,9 +237,10 @@ impl Replica {
             .all(|voters| voters.iter().filter(is_faster).count() > voters.len() / 2)
     }
 
-    /// Whether the log is a restored backup that has not been admitted yet.
+    /// Whether the log is a restored backup whose restore is not committed, and that follows no leader yet.
     pub fn is_backup(&self) -> bool {
         self.is_restored && !self.gate.is_admitted()
+            || self.is_restore_pending.load(Ordering::Relaxed)
     }
 
     /// Stops the member, so that its log is renamed and replaced by an empty one.
@@ -239,8 +273,10 @@ impl Replica {
             is_voter: (self.get_membership().voter_ids()).any(|node| node == self.node_id),
             may_lead: self.may_lead(),
             is_isolated: contact.is_isolated,
+            is_refused: self.is_refused.load(Ordering::Relaxed),
             generations: self.get_generations(),
-            term: self.raft.metrics().borrow_watched().current_term,
+            restore_id: self.get_membership().membership().restore_id,
+            term: self.get_term(),
             last_log_id,
             content: self.disk.history.get_content(),
             common_length: last_log_id.next_index(),

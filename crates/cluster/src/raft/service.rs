@@ -16,6 +16,7 @@ use tokio_util::io::InspectReader;
 use super::election::Elections;
 use super::generation::{GenerationFence, OutdatedLog};
 use super::history_guard::HistoryGuard;
+use super::import::RunImporter;
 use super::membership_manager::MembershipManager;
 use super::messages::{
     Admission, CallFrame, MAX_FRAME_BYTES, Message, Reply, ReplyFrame, Request, Target,
@@ -39,6 +40,7 @@ pub struct LogService {
     pub(super) guard: HistoryGuard,
     pub(super) elections: Arc<Elections>,
     pub(super) membership: Arc<MembershipManager>,
+    pub(super) importer: RunImporter,
 }
 
 impl LogService {
@@ -135,8 +137,8 @@ impl LogService {
         }
         match request {
             // Only a leader that knows the sender's generation may refuse it.
-            Request::Announce(node_id, _) if own.is_outdated_by(sender) => {
-                self.fence.record_announcement(*node_id, sender);
+            Request::Announce(..) if own.is_outdated_by(sender) => {
+                self.fence.record_announcement(sender);
                 None
             }
             Request::Announce(..) => self.answer_request(request, None).await,
@@ -239,6 +241,7 @@ impl LogService {
                 }
                 Reply::Done
             }
+            Request::Import(commands) => self.importer.commit_batch(commands.clone()).await?,
             Request::Campaign => {
                 self.elections.request_campaign();
                 Reply::Done

@@ -64,7 +64,7 @@ impl Transport {
     fn create_leader_message(&self, leader: Option<Vote>, request: Request) -> Arc<Message> {
         let has_payload = match &request {
             Request::Append { request, .. } => !request.entries.is_empty(),
-            Request::StoreRuns(_) | Request::InstallSnapshot(..) => true,
+            Request::StoreRuns(_) | Request::InstallSnapshot(..) | Request::Import(_) => true,
             _ => false,
         };
         Arc::new(Message {

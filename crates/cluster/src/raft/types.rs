@@ -8,7 +8,7 @@ use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
 use super::history::History;
-use super::membership::Membership;
+use super::membership::{Membership, MembershipEdit};
 use super::term::Term;
 use crate::config::NodeConfig;
 use crate::log::{Command, LogState, Rejection};
@@ -21,6 +21,7 @@ openraft::declare_raft_types!(
         Node = NodeConfig,
         Term = Term,
         Membership = Membership,
+        MembershipEdit = MembershipEdit,
 );
 
 pub type Entry = alias::EntryOf<Types>;

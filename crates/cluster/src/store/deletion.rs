@@ -24,10 +24,11 @@ impl Store {
         let mut selected = Vec::new();
         match selection {
             Selection::Runs(handles) => {
-                for &handle in handles
-                    .iter()
-                    .filter(|handle| !state.deleted_runs.contains(&handle.id))
-                {
+                for &handle in handles {
+                    let handle = self.resolve_handle(state, handle)?;
+                    if state.deleted_runs.contains(&handle.id) {
+                        continue;
+                    }
                     let actual = self.find_handle(state, handle.id)?;
                     match actual.filter(|&actual| handle.selects_handle(actual)) {
                         None => return Ok(Err(SelectionError::UnknownRun(handle))),

@@ -3,6 +3,7 @@
 mod deletion;
 #[cfg(test)]
 mod durability_tests;
+mod imports;
 mod row;
 mod runs;
 mod tables;
@@ -92,7 +93,7 @@ impl Store {
                 "it has format version {version}, but this checker reads only versions 1 to {FORMAT_VERSION}"
             ))
         );
-        let actual_owner: String = store.read_header("owner")?;
+        let actual_owner = store.read_owner()?;
         ensure!(
             actual_owner == owner,
             ForeignLog(format!("it belongs to {actual_owner}, not to {owner}"))
@@ -112,6 +113,10 @@ impl Store {
         let table = self.begin_read()?.open_table(RECORDS)?;
         let row = table.get(name)?;
         decode_postcard_row(row.with_context(|| format!("it has no {name}"))?.value())
+    }
+
+    pub fn read_owner(&self) -> Result<String> {
+        self.read_header("owner")
     }
 
     pub fn get_path(&self) -> &Path {

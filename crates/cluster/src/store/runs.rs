@@ -3,15 +3,18 @@
 //! The tables can be ahead of a node's `LogState`, because a restart replays the log from the last
 //! snapshot and because a snapshot's runs arrive before it does.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result};
 use redb::{Durability, ReadableMultimapTable, ReadableTable};
 use serde::de::DeserializeOwned;
 
+use super::imports::ImportAction;
 use super::row::{get_checksum, get_decoded_length};
 use super::tables::{KEYS, RUNS, SUMMARIES};
 use super::{Store, decode_row, encode_row};
 use crate::RunId;
-use crate::log::{Command, LogState, Rejection, Run, RunIdSet, RunSummary};
+use crate::log::{Command, Effect, LogState, Rejection, Run, RunIdSet, RunSummary, Submission};
 
 pub(super) fn decode_run_row<T: DeserializeOwned>(id: RunId, row: &[u8]) -> Result<T> {
     decode_row(row).with_context(|| format!("cannot read run {id}"))
@@ -87,19 +90,18 @@ impl Store {
         }
     }
 
-    fn find_run_by_key(&self, state: &LogState, key: &str) -> Result<Option<Run>> {
-        if let Some(run) = state.queue.iter().find(|run| run.submission.key == key) {
-            return Ok(Some(Run::clone(run)));
-        }
+    /// Returns the runs with `key`, in order. Only an import adds a second one.
+    pub(super) fn find_runs_by_key(&self, state: &LogState, key: &str) -> Result<Vec<Run>> {
+        let queued = state.queue.iter().filter(|run| run.submission.key == key);
+        let mut ids = BTreeSet::from_iter(queued.map(|run| run.id));
         for id in self.begin_read()?.open_multimap_table(KEYS)?.get(key)? {
-            if let Some(run) = self.find_run(state, id?.value())? {
-                return Ok(Some(run));
-            }
+            ids.insert(id?.value());
         }
-        Ok(None)
+        let runs = ids.into_iter().map(|id| self.find_run(state, id));
+        runs.filter_map(Result::transpose).collect()
     }
 
-    /// Applies `commands` to `state`, deduplicates submissions and stores the runs that end.
+    /// Applies `commands` to `state`, deduplicates submissions and imports, and stores the runs that end.
     pub fn apply_commands(
         &self,
         state: &mut LogState,
@@ -108,37 +110,74 @@ impl Store {
         let mut ended_runs = Vec::<Run>::new();
         let mut responses = Vec::new();
         for command in commands {
-            if let Command::Submit { submission, .. } = &command {
-                let has_key = |run: &&Run| {
-                    run.submission.key == submission.key && state.has_ended_run(run.id)
-                };
-                let recent_run = ended_runs.iter().find(has_key).cloned();
-                let keyed_run = recent_run.or(self.find_run_by_key(state, &submission.key)?);
-                let response = match keyed_run {
-                    Some(run) => {
-                        let is_retry = run.submission.spec.is_same_request(&submission.spec);
-                        let run_id = is_retry.then_some(run.id);
-                        state.recent_requests.insert_response(submission, run_id);
-                        Some(run_id)
-                    }
-                    None => state.recent_requests.find_response(submission),
-                };
-                if let Some(run_id) = response {
-                    responses.push(run_id.ok_or(Rejection::KeyConflict(submission.key.clone())));
-                    continue;
-                }
+            let key = match &command {
+                Command::Submit { submission, .. } => Some(&submission.key),
+                Command::ImportRun(exported) => Some(&exported.run.submission.key),
+                _ => None,
+            };
+            if key.is_some_and(|key| ended_runs.iter().any(|run| run.submission.key == *key)) {
+                self.flush_ended_runs(&mut ended_runs)?;
             }
-            responses.push(state.apply_command(command).map(|effect| {
+            let result = self.apply_command(state, command)?;
+            responses.push(result.map(|effect| {
                 ended_runs.extend(effect.ended_run);
                 effect.run_id
             }));
         }
-        if !ended_runs.is_empty() {
-            // The log entries are durable, and are purged only after a durable snapshot.
-            (self.insert_runs(&ended_runs, Durability::None))
-                .context("cannot store an ended run")?;
-        }
+        self.flush_ended_runs(&mut ended_runs)?;
         Ok(responses)
+    }
+
+    /// The store must hold every ended run that has the key of `command`.
+    fn apply_command(
+        &self,
+        state: &mut LogState,
+        command: Command,
+    ) -> Result<Result<Effect, Rejection>> {
+        let create_effect = |run_id| Effect {
+            run_id,
+            ended_run: None,
+        };
+        Ok(match &command {
+            Command::Submit { submission, .. } => {
+                match self.deduplicate_submission(state, submission)? {
+                    Some(Some(run_id)) => Ok(create_effect(run_id)),
+                    Some(None) => Err(Rejection::KeyConflict(submission.key.clone())),
+                    None => state.apply_command(command),
+                }
+            }
+            Command::ImportRun(exported) => match self.plan_import(state, exported)? {
+                Some(ImportAction::Insert) => state.apply_command(command),
+                Some(ImportAction::Finish(id)) => state.finish_imported_run(id, &exported.run),
+                None => Ok(create_effect(state.last_run_id)),
+            },
+            _ => state.apply_command(command),
+        })
+    }
+
+    /// Returns the response to `submission` if it creates no run: an id, or `None` for a key conflict.
+    fn deduplicate_submission(
+        &self,
+        state: &mut LogState,
+        submission: &Submission,
+    ) -> Result<Option<Option<RunId>>> {
+        let runs = self.find_runs_by_key(state, &submission.key)?;
+        if runs.is_empty() {
+            return Ok(state.recent_requests.find_response(submission));
+        }
+        let is_retry = |run: &&Run| run.submission.spec.is_same_request(&submission.spec);
+        let run_id = runs.iter().find(is_retry).map(|run| run.id);
+        state.recent_requests.insert_response(submission, run_id);
+        Ok(Some(run_id))
+    }
+
+    fn flush_ended_runs(&self, runs: &mut Vec<Run>) -> Result<()> {
+        if runs.is_empty() {
+            return Ok(());
+        }
+        // The log entries are durable, and are purged only after a durable snapshot.
+        (self.insert_runs(&std::mem::take(runs), Durability::None))
+            .context("cannot store an ended run")
     }
 }
 
@@ -147,7 +186,6 @@ mod tests {
     use fleetcheck_job::RunSpec;
 
     use super::*;
-    use crate::log::Submission;
 
     #[test]
     fn a_replay_ignores_the_rows_that_it_has_not_reached() {

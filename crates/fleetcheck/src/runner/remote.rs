@@ -68,7 +68,7 @@ impl RunFollower<'_> {
                     return Ok(create_incomplete(reason));
                 }
             };
-        let (mut run, reason) = self.follow_run(handle, stop)?;
+        let (mut run, reason) = self.follow_run(handle, true, stop)?;
         if let Self::Remote(client, file) = self
             && let Some(stop_reason) = stop.get_reason().filter(|_| reason.is_some())
         {
@@ -101,7 +101,7 @@ impl RunFollower<'_> {
         handle: RunHandle,
         stop: &StopCondition,
     ) -> Result<RunResult> {
-        match self.follow_run(handle, stop)? {
+        match self.follow_run(handle, false, stop)? {
             (Some(run), reason) => Ok(add_stop_reason(run.get_result()?, reason)),
             (None, reason) => Err(CommandError::Incomplete(reason.unwrap_or_default()).into()),
         }
@@ -112,13 +112,17 @@ impl RunFollower<'_> {
     fn follow_run(
         &mut self,
         mut handle: RunHandle,
+        is_confirmed: bool,
         stop: &StopCondition,
     ) -> Result<(Option<RunStatus>, Option<String>)> {
         let mut display = ProgressDisplay::new();
         let mut last_run = None;
         loop {
             let poll_time = Instant::now();
-            let request = |client: &mut Client| client.wait_for_run(handle, STATUS_WAIT);
+            let request = |client: &mut Client| match is_confirmed || last_run.is_some() {
+                true => wait_for_confirmed_run(client, handle, stop),
+                false => client.wait_for_run(handle, STATUS_WAIT),
+            };
             let status = match self.retry_request(stop, None, request)? {
                 Ok(status) => status,
                 Err(reason) => return Ok((last_run, Some(reason))),
@@ -236,5 +240,28 @@ fn add_stop_reason(result: RunResult, stop_reason: Option<String>) -> RunResult 
     RunResult {
         incomplete_reason: (result.incomplete_reason.clone()).map(|it| stop_reason.unwrap_or(it)),
         ..result
+    }
+}
+
+/// Polls a run that an earlier leader has shown. If that leader's log has diverged, the current
+/// leader lacks the run until it is imported.
+fn wait_for_confirmed_run(
+    client: &mut Client,
+    handle: RunHandle,
+    stop: &StopCondition,
+) -> Result<RunStatus, ClientError> {
+    let mut first_failure_time = None;
+    loop {
+        let result = client.wait_for_run(handle, STATUS_WAIT);
+        if !matches!(result, Err(ClientError::LostRun(_)))
+            || first_failure_time
+                .get_or_insert_with(Instant::now)
+                .elapsed()
+                >= DEFAULT_TIMEOUT
+            || stop.get_reason().is_some()
+        {
+            return result;
+        }
+        std::thread::sleep(STATUS_WAIT);
     }
 }

@@ -3,12 +3,12 @@
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use fleetcheck_cluster::client::ClientError;
 use fleetcheck_cluster::config::Role;
+use fleetcheck_cluster::log::Run;
 use fleetcheck_cluster::net::{BuildCheck, Network, Principal, Service};
 
 use crate::local_cluster::{CLUSTER, TestCluster};
-use crate::node_changes::copy_cluster_files;
+use crate::node_changes::{copy_cluster_files, wait_for_imports};
 use crate::replicated_log::{assert_history, copy_log, save_run, wait_for_voters};
 use crate::support::{
     COUNTER, ChildGuard, Sandbox, assert_contains, read_after_marker, wait_until,
@@ -72,21 +72,27 @@ fn a_backup_that_conflicts_with_new_runs_is_kept_and_can_still_be_restored() {
 }
 
 #[test]
-#[should_panic(expected = "the run of the late node is lost")]
-fn known_issue_a_late_log_keeps_its_runs_after_a_new_cluster_has_accepted_one() {
+fn a_late_log_keeps_its_runs_after_a_new_cluster_has_accepted_one() {
     let sandbox = Sandbox::new(COUNTER);
     let mut cluster = TestCluster::start(&sandbox, 1);
     let mut client = cluster.create_client();
-    let handle = save_run(&mut client).get_handle();
+    let run = save_run(&mut client);
+    let handle = run.get_handle();
     let late_node = form_without_leader(&mut cluster);
     cluster.submit_run("");
     cluster.restart_node(late_node);
     wait_for_voters(&mut client, 4);
+    wait_for_imports(&cluster);
     let status = client.wait_for_run(handle, Duration::ZERO);
-    assert!(
-        !matches!(status, Err(ClientError::LostRun(_))),
-        "the run of the late node is lost"
+    assert_eq!(
+        status.expect("the run of the late node is lost").run,
+        Run { id: 2, ..run }
     );
+    for expected in ["deleted run 2", "deleted 0 runs"] {
+        let output = sandbox.run_command(&format!("delete {handle} {CLUSTER}"), 0);
+        assert_contains(&output.stdout, expected);
+    }
+    cluster.wait_for_result(1, 0);
 }
 
 #[test]
@@ -157,8 +163,7 @@ fn a_node_that_missed_its_removal_exits_and_is_refused_without_a_leader() {
 }
 
 #[test]
-#[should_panic(expected = "the removed node still runs")]
-fn known_issue_removed_nodes_that_answer_each_other_exit_after_one_refusal() {
+fn removed_nodes_that_answer_each_other_exit_after_one_refusal() {
     let sandbox = Sandbox::new(COUNTER);
     let mut cluster = TestCluster::start(&sandbox, 2);
     copy_cluster_files(&sandbox, "removed");
@@ -169,13 +174,9 @@ fn known_issue_removed_nodes_that_answer_each_other_exit_after_one_refusal() {
     for node in 3..5 {
         cluster.restart_node_with_options(node, "--cluster removed");
     }
-    // A single removed node exits 20 s after the first refusal.
-    std::thread::sleep(Duration::from_secs(25));
-    let log = sandbox.read_file("cluster/node-3/node.log");
-    assert!(
-        log.contains("node 3 was removed"),
-        "the removed node still runs"
-    );
+    for node in 3..5 {
+        wait_for_log_line(&sandbox, node, &format!("node {node} was removed"));
+    }
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! Additions and removals of nodes, and disks that are older than those changes.
 
 use std::ops::Range;
+use std::time::Duration;
 
-use fleetcheck_cluster::client::{Client, ClientError};
+use fleetcheck_cluster::client::Client;
 use fleetcheck_cluster::config::Role;
-use fleetcheck_cluster::log::Run;
+use fleetcheck_cluster::log::{Run, Selection};
 use rustix::process::Signal;
 
 use crate::local_cluster::{CLUSTER, TestCluster};
@@ -22,6 +23,17 @@ pub fn copy_cluster_files(sandbox: &Sandbox, directory: &str) {
         let content = sandbox.read_file(&format!("cluster/{name}"));
         sandbox.write_file(&format!("{directory}/{name}"), content);
     }
+}
+
+/// Waits until no node has a renamed log whose runs are not imported.
+pub fn wait_for_imports(cluster: &TestCluster) {
+    wait_until(|| {
+        let mut files = cluster
+            .nodes
+            .iter()
+            .flat_map(|node| node.data_dir.read_dir().unwrap());
+        !files.any(|file| file.unwrap().path().extension() == Some("import-pending".as_ref()))
+    });
 }
 
 /// A cluster that has grown from 4 nodes to 12, with a result from before and one from after.
@@ -98,6 +110,16 @@ impl<'a> GrownCluster<'a> {
         assert_history(&mut self.client, &self.history);
     }
 
+    /// Waits until the founders have rejoined, and appends their `runs` to the expected history.
+    fn expect_imports(&mut self, runs: &[Run]) {
+        wait_for_voters(&mut self.client, 12);
+        wait_for_imports(&self.cluster);
+        for run in runs {
+            let id = self.history.len() as u64 + 1;
+            self.history.push(Run { id, ..run.clone() });
+        }
+    }
+
     /// No client finds a leader while the founders cannot reach the added nodes.
     fn assert_isolated_founders_wait(&mut self, logs: &[Vec<u8>]) {
         self.signal_added_nodes(Signal::STOP);
@@ -143,15 +165,17 @@ fn a_leader_of_restored_machine_images_changes_no_saved_result() {
     let mut grown = GrownCluster::start(&sandbox);
     grown.isolate_restored_images();
     let mut old_client = grown.cluster.create_client_in("old");
-    assert_eq!(save_run(&mut old_client).id, 2);
+    let first_run = save_run(&mut old_client);
     // A second restart raises the term of the founders further above that of the added nodes.
     let logs = Vec::from_iter(FOUNDERS.map(|node| copy_log(&grown.cluster, node)));
     grown.restart_founders(&logs, "old");
-    assert_eq!(save_run(&mut old_client).id, 3);
+    let second_run = save_run(&mut old_client);
+    assert_eq!([first_run.id, second_run.id], [2, 3]);
     grown.assert_no_leader("current");
 
     grown.signal_added_nodes(Signal::CONT);
     grown.client = grown.cluster.create_client_in("current");
+    grown.expect_imports(&[first_run, second_run]);
     grown.assert_recovery();
     assert_history(&mut old_client, &grown.history);
     for node in FOUNDERS {
@@ -163,19 +187,23 @@ fn a_leader_of_restored_machine_images_changes_no_saved_result() {
 }
 
 #[test]
-#[should_panic(expected = "the confirmed run is lost")]
-fn known_issue_a_run_that_restored_machine_images_confirm_is_kept() {
+fn a_run_that_restored_machine_images_confirm_is_kept() {
     let sandbox = Sandbox::new(COUNTER);
     let mut grown = GrownCluster::start(&sandbox);
+    grown
+        .client
+        .delete_runs(Selection::Runs(vec![1.into(), 2.into()]))
+        .unwrap();
     grown.isolate_restored_images();
-    let handle = save_run(&mut grown.cluster.create_client_in("old")).get_handle();
+    let run = save_run(&mut grown.cluster.create_client_in("old"));
     grown.signal_added_nodes(Signal::CONT);
     let mut client = grown.cluster.create_client_in("current");
-    let status = client.wait_for_run(handle, std::time::Duration::ZERO);
-    assert!(
-        !matches!(status, Err(ClientError::LostRun(_))),
-        "the confirmed run is lost"
-    );
+    wait_for_voters(&mut client, 12);
+    wait_for_imports(&grown.cluster);
+    let status = client.wait_for_run(run.get_handle(), Duration::ZERO);
+    let expected = Run { id: 3, ..run };
+    assert_eq!(status.expect("the confirmed run is lost").run, expected);
+    assert_history(&mut client, &[expected]);
 }
 
 /// The founders make more changes than the cluster has, so only the ids tell the generations apart.
@@ -205,6 +233,7 @@ fn restored_machine_images_that_change_their_nodes_replace_no_current_log() {
 
     let logs = Vec::from_iter(FOUNDERS.map(|node| copy_log(&grown.cluster, node)));
     grown.restart_founders(&logs, "current");
+    grown.expect_imports(&fork_history[1..]);
     grown.assert_recovery();
 }
 
@@ -217,25 +246,34 @@ fn a_client_of_restored_machine_images_never_gets_the_verdict_of_another_run() {
     // Without their only worker, the founders cannot finish a run.
     grown.cluster.kill_node(3);
     let mut old_client = grown.cluster.create_client_in("old");
+    sandbox.write_file(
+        "violation.m",
+        format!("{COUNTER}\ninvariant \"violated\" false;"),
+    );
     let handle = std::thread::scope(|scope| {
-        let check = scope.spawn(|| sandbox.run_command("check model.m --cluster old", 3));
+        let check = scope.spawn(|| sandbox.run_command("check violation.m --cluster old", 1));
         wait_until(|| old_client.list_runs(9).is_ok_and(|runs| runs.len() == 2));
         let handle = sandbox
-            .run_command("submit model.m --cluster old", 0)
+            .run_command("submit violation.m --cluster old", 0)
             .stdout;
         grown.signal_added_nodes(Signal::CONT);
-        assert_contains(&check.join().unwrap().stdout, "log has no run 2-");
+        check.join().unwrap();
         handle
     });
 
-    grown.client = grown.cluster.create_client_in("current");
-    let run = save_run(&mut grown.client);
-    assert!(handle.starts_with(&format!("{}-", run.id)));
+    wait_for_imports(&grown.cluster);
+    assert!(handle.starts_with("3-"));
+    let output = sandbox.run_command(&format!("wait {handle} --cluster old --json"), 1);
+    let result: serde_json::Value = serde_json::from_str(&output.stdout).unwrap();
+    assert_eq!(result["run_id"], 4);
+    // No run has had both the id 3 and the checksum of the verified run 2.
+    let verified_handle = grown.history[1].get_handle().to_string();
+    let handle = verified_handle.replacen("2-", "3-", 1);
     for command in ["wait", "status", "cancel", "report"] {
         let output = sandbox.run_command(&format!("{command} {handle} --cluster old"), 3);
         assert_contains(&output.stderr, "log has no run 3-");
     }
-    sandbox.run_command(&format!("wait {} --cluster old", run.get_handle()), 0);
+    sandbox.run_command(&format!("wait {verified_handle} --cluster old"), 0);
 }
 
 #[test]

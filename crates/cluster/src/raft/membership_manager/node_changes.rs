@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
+use futures::future::join_all;
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout};
@@ -11,7 +13,7 @@ use super::MembershipManager;
 use crate::config::{ClusterConfig, NodeConfig, VoterPolicy};
 use crate::log::{ProposeError, RequestError};
 use crate::net::RevocationList;
-use crate::raft::messages::{Generations, Reply};
+use crate::raft::messages::{Generations, Reply, Request};
 use crate::raft::types::Payload;
 use crate::raft::voter_poll::RECOVERY_GRACE;
 use crate::{Generation, NodeId};
@@ -113,20 +115,36 @@ impl MembershipManager {
         anyhow::anyhow!("node {node_id} was removed from the cluster")
     }
 
-    /// Returns if a node refuses this one as removed, and no node answers it in the next `RECOVERY_GRACE`.
-    /// The other nodes of its cluster file may have been removed too.
+    /// Returns if a node refuses this one as removed, and for `RECOVERY_GRACE` only nodes answer that
+    /// are refused too. The other nodes of its cluster file may have been removed as well.
     async fn wait_for_unanimous_refusal(&self) {
         self.builds.wait_for_refusals(1).await;
-        let (refused_at, links) = (Instant::now(), &self.replica.transport.router.links);
-        while refused_at.elapsed() < RECOVERY_GRACE {
-            sleep(self.replica.timing.heartbeat).await;
-            if self.replica.leadership.get_contact().heard_at > refused_at
-                || (self.replica.config.nodes.iter())
-                    .any(|node| links.has_heard_from(&node.address, refused_at))
-            {
+        self.replica.is_refused.store(true, Ordering::Relaxed);
+        let refused_at = Instant::now();
+        let mut accepted_at = refused_at;
+        while accepted_at.elapsed() < RECOVERY_GRACE {
+            sleep(self.replica.timing.lease).await;
+            if self.has_accepting_peer().await {
+                accepted_at = Instant::now();
+            }
+            if self.replica.leadership.get_contact().heard_at > refused_at {
                 return std::future::pending().await;
             }
         }
+    }
+
+    /// Whether a node answers that no peer has refused as removed.
+    async fn has_accepting_peer(&self) -> bool {
+        let peers =
+            (self.replica.config.iter_nodes()).filter(|&(id, _)| id != self.replica.node_id);
+        let calls = Vec::from_iter(peers.map(|(id, node)| {
+            let request = Request::Poll {
+                candidate_log: None,
+            };
+            self.replica.call_directly(id, &node.address, request)
+        }));
+        let mut replies = join_all(calls).await.into_iter().flatten();
+        replies.any(|reply| !matches!(reply, Reply::Position(position) if position.is_refused))
     }
 
     /// Returns once this node is retired, has no vote, and has lost its connection to the leader.

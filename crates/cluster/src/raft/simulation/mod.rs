@@ -22,7 +22,7 @@ use tempfile::TempDir;
 
 use self::host::{Observations, PORT, run_host};
 use crate::config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, Role, VoterPolicy};
-use crate::raft::LogMember;
+use crate::raft::{LogMember, rename_outdated_log};
 use crate::{Generation, NodeId};
 
 /// Without faults, every member must be current within this time.
@@ -167,7 +167,10 @@ impl World {
         while self.simulation.elapsed() < end {
             self.simulation.step().unwrap();
             let outdated_nodes = std::mem::take(&mut self.observations.borrow_mut().outdated_nodes);
-            (outdated_nodes.into_iter()).for_each(|node| self.restart_node(node, None));
+            for node in outdated_nodes {
+                rename_outdated_log(&self.get_log_path(node)).unwrap();
+                self.restart_node(node, None);
+            }
         }
     }
 

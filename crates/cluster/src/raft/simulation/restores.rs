@@ -9,6 +9,7 @@ use super::{World, count_voters, format_host};
 use crate::NodeId;
 use crate::config::{CLUSTER_FILE_NAME, ClusterConfig, VoterPolicy};
 use crate::raft::backup::get_marker_path;
+use crate::raft::import::list_markers;
 
 impl World {
     /// Stops the clients, and waits until every node holds all entries.
@@ -150,8 +151,7 @@ fn restore_before_addition(voters: VoterPolicy, restored_count: u64) -> World {
 }
 
 #[test]
-#[should_panic(expected = "a restored log was replaced")]
-fn known_issue_three_nodes_that_missed_a_restore_do_not_undo_it() {
+fn three_nodes_that_missed_a_restore_do_not_undo_it() {
     let mut world = restore_before_addition(VoterPolicy::Coordinators, 4);
     for late_node in 4..7 {
         (0..late_node).for_each(|node| {
@@ -168,6 +168,10 @@ fn known_issue_three_nodes_that_missed_a_restore_do_not_undo_it() {
             "a restored log was replaced"
         );
     }
+    // Without a leader, the late workers campaign too.
+    world.restart_all_nodes();
+    world.wait_for_new_runs();
+    assert!(world.observations.borrow().replaced_nodes.is_empty());
 }
 
 #[test]
@@ -182,19 +186,8 @@ fn a_node_that_missed_a_restore_does_not_impose_its_later_generation() {
     assert!(world.observations.borrow().replaced_nodes.is_empty());
 }
 
-#[test]
-fn a_lagging_log_beside_wiped_nodes_waits_for_the_missing_nodes() {
-    check_lagging_log(true);
-}
-
-/// Earlier releases wrote no marker file.
-#[test]
-#[should_panic(expected = "the lagging log has a leader")]
-fn known_issue_a_lagging_log_without_a_marker_waits_for_the_missing_nodes() {
-    check_lagging_log(false);
-}
-
-fn check_lagging_log(has_marker: bool) {
+/// Of 6 nodes, the first two are down, node 2 restarts on a lagging log, and the others are wiped.
+fn restart_with_lagging_log() -> World {
     let mut world = World::with_nodes(6, VoterPolicy::All);
     world.wait_for_recovery();
     let lagging_log = world.copy_log(2);
@@ -202,9 +195,12 @@ fn check_lagging_log(has_marker: bool) {
     world.pause_clients();
     (0..2).for_each(|node| world.simulation.crash(format_host(node)));
     (2..6).for_each(|node| world.restart_node(node, lagging_log.clone().filter(|_| node == 2)));
-    if !has_marker {
-        std::fs::remove_file(get_marker_path(&world.get_log_path(2))).unwrap();
-    }
+    world
+}
+
+#[test]
+fn a_lagging_log_beside_wiped_nodes_waits_for_the_missing_nodes() {
+    let mut world = restart_with_lagging_log();
     world.advance_time(Duration::from_secs(40));
     assert!(
         !world.observations.borrow().members[&2].is_leader(),
@@ -212,6 +208,40 @@ fn check_lagging_log(has_marker: bool) {
     );
     (0..2).for_each(|node| world.restart_node(node, world.copy_log(node)));
     world.resume_clients();
+}
+
+/// Earlier releases wrote no marker file, so this log is equal to a backup, and resumes.
+#[test]
+fn the_runs_that_a_lagging_log_without_a_marker_lacks_are_imported_once() {
+    let mut world = restart_with_lagging_log();
+    std::fs::remove_file(get_marker_path(&world.get_log_path(2))).unwrap();
+    let expected = std::mem::take(&mut world.observations.borrow_mut().acknowledged);
+    world.observations.borrow_mut().are_clients_paused = false;
+    world.wait_for_new_runs();
+    (0..2).for_each(|node| world.restart_node(node, world.copy_log(node)));
+    world.wait_for_recovery();
+    // A blocking thread reads the renamed log, in real time.
+    for node in world.list_nodes() {
+        while !list_markers(&world.get_log_path(node)).unwrap().is_empty() {
+            world.advance_time(Duration::from_millis(10));
+        }
+    }
+    world.wait_for_recovery();
+    for member in world.observations.borrow().members.values() {
+        let (state, store) = (
+            member.watch_state().borrow().clone(),
+            &member.replica.disk.store,
+        );
+        let runs = (1..=state.last_run_id).filter_map(|id| store.find_run(&state, id).unwrap());
+        let keys = Vec::from_iter(runs.map(|run| run.submission.key.clone()));
+        for key in expected.values() {
+            assert_eq!(
+                keys.iter().filter(|&actual| actual == key).count(),
+                1,
+                "key {key}"
+            );
+        }
+    }
 }
 
 /// Restarts the only voter of 6 nodes with a log from before an addition, or with none.
@@ -252,8 +282,7 @@ fn a_worker_leads_if_the_coordinators_lack_an_addition() {
 }
 
 #[test]
-#[should_panic(expected = "the restored image still leads")]
-fn known_issue_one_current_worker_ends_the_leader_of_a_restored_image() {
+fn one_current_worker_ends_the_leader_of_a_restored_image() {
     let mut world = roll_back_coordinator(true, true);
     (2..6).for_each(|node| world.kill_node(node));
     world.advance_time(Duration::from_secs(40));

@@ -129,21 +129,40 @@ impl VoterPoll {
         })
     }
 
-    /// Returns a node without a log whose cluster file has a generation that was lost in a restore:
-    /// more nodes lack it than a third with old disks and a third that was down can account for.
+    /// Returns a node that is on the other side of a restore: one of it and the candidate has a
+    /// generation that the log of the other has discarded.
     fn find_lost_generation(&self) -> Option<NodeId> {
+        let own = self.get_own_position();
         let (&node, _) = self.positions.iter().find(|&(&node, position)| {
-            let settled = &position.generations.settled;
-            let node_count = settled.get_node_count().max(self.nodes.len());
-            let lacks_generation = |other: &Position| {
-                other.common_length > 0 && self.generation.includes(&other.generations.settled)
-            };
             node != self.candidate
-                && !has_log(position)
-                && !self.generation.includes(settled)
-                && self.count(&self.nodes, lacks_generation) > 2 * node_count / 3
+                && (own.has_discarded(&position.generations.settled)
+                    || position.has_discarded(&self.generation)
+                    || self.has_unsupported_generation(position))
         })?;
         Some(node)
+    }
+
+    /// Whether `position` has no log, and more nodes lack the generation of its cluster file than a
+    /// third with old disks and a third that was down can account for. That shows a restore which the
+    /// log does not record, as one by an earlier version.
+    fn has_unsupported_generation(&self, position: &Position) -> bool {
+        let settled = &position.generations.settled;
+        let node_count = settled.get_node_count().max(self.nodes.len());
+        let lacks_generation = |other: &Position| {
+            other.common_length > 0 && self.generation.includes(&other.generations.settled)
+        };
+        !has_log(position)
+            && !self.generation.includes(settled)
+            && self.count(&self.nodes, lacks_generation) > 2 * node_count / 3
+    }
+
+    /// Whether the candidate would lead from a backup. After an upgrade, no log has a marker file, so
+    /// one that ends in format 1 or 2 counts only among wiped nodes.
+    pub fn is_restore(&self) -> bool {
+        let last_log_id = self.get_own_position().last_log_id;
+        self.is_backup
+            && (last_log_id.is_some_and(|log_id| log_id.leader_id.term.is_unique())
+                || self.count(&self.nodes, |node| !has_log(node)) > self.nodes.len() / 3)
     }
 
     /// Whether `position` lacks a settled generation that the candidate's log has.
@@ -205,7 +224,12 @@ impl VoterPoll {
             // That node does not vote for the candidate, so it counts as missing.
             let mut poll = self.clone();
             poll.positions.remove(&node);
-            return poll.decide();
+            return match poll.decide() {
+                Decision::Wait(_) if self.positions[&node].has_discarded(&self.generation) => {
+                    Decision::Wait(WaitCause::OutdatedLeader)
+                }
+                decision => decision,
+            };
         }
         if self.has_later_generation() {
             return Decision::Wait(WaitCause::OutdatedLog);

@@ -1,6 +1,7 @@
 use openraft::LogIdOptionExt;
 
 use super::*;
+use crate::generation::RestoreId;
 use crate::raft::types::{LogId, Vote};
 
 fn create_position(is_confirmed: bool, last_index: Option<u64>) -> Position {
@@ -82,7 +83,8 @@ fn a_wiped_candidate_defers_to_a_voter_although_a_learner_has_the_longest_log() 
 fn a_candidate_waits_if_any_voter_knows_of_a_later_generation() {
     let mut positions = vec![create_position(false, Some(5)); 6];
     assert_eq!(decide(6, &positions), Decision::Recover);
-    positions[5].generations.settled = Generation::default().create_successor(6);
+    positions[5].generations.settled =
+        Generation::default().create_successor(6, RestoreId::default());
     assert_eq!(
         decide(6, &positions),
         Decision::Wait(WaitCause::OutdatedLog)
@@ -228,9 +230,24 @@ fn a_recovery_ignores_the_longer_log_of_a_node_that_reaches_too_few_others() {
 
 /// Of 6 nodes, `log_count` answer from a restored log, and one is wiped and has a later cluster file.
 fn decide_with_later_file(log_count: usize) -> Decision {
-    let mut positions = vec![create_position(false, Some(5)); log_count];
+    decide_with_restore_ids(log_count, RestoreId::default(), RestoreId::default())
+}
+
+fn decide_with_restore_ids(
+    log_count: usize,
+    restore_id: RestoreId,
+    file_restore_id: RestoreId,
+) -> Decision {
+    let mut positions = vec![
+        Position {
+            restore_id,
+            ..create_position(false, Some(5))
+        };
+        log_count
+    ];
     positions.push(create_position(false, None));
-    positions[log_count].generations.settled = Generation::default().create_successor(7);
+    positions[log_count].generations.settled =
+        Generation::default().create_successor(7, file_restore_id);
     expire_grace(&mut positions);
     decide(6, &positions)
 }
@@ -245,10 +262,15 @@ fn a_wiped_node_that_missed_a_restore_does_not_block_a_recovery() {
 }
 
 #[test]
-#[should_panic(expected = "the wiped node blocks the recovery")]
-fn known_issue_two_thirds_recover_beside_a_wiped_node_that_missed_a_restore() {
+fn two_thirds_recover_beside_a_wiped_node_that_missed_a_restore() {
+    let restore_id = RestoreId::create_random();
     assert_eq!(
-        decide_with_later_file(4),
+        decide_with_restore_ids(4, restore_id, restore_id),
+        Decision::Wait(WaitCause::OutdatedLog),
+        "the addition followed the restore"
+    );
+    assert_eq!(
+        decide_with_restore_ids(4, restore_id, RestoreId::default()),
         Decision::Recover,
         "the wiped node blocks the recovery"
     );

@@ -1,0 +1,218 @@
+//! Finds the runs that were imported from diverged logs, or that need no import.
+
+use anyhow::Result;
+
+use super::Store;
+use crate::RunId;
+use crate::log::{ExportedRun, LogState, Run, RunHandle};
+
+/// The effect that the import of a run would have.
+#[derive(Debug, PartialEq, Eq)]
+pub enum ImportAction {
+    Insert,
+    /// A lagging copy of the diverged log has supplied this run without its outcome.
+    Finish(RunId),
+}
+
+impl Store {
+    /// Returns `None` if `state` has `exported` already, or has deleted it.
+    pub fn plan_import(
+        &self,
+        state: &LogState,
+        exported: &ExportedRun,
+    ) -> Result<Option<ImportAction>> {
+        let submission = &exported.run.submission;
+        let is_same_run = |run: &Run| {
+            run.submission.request_id == submission.request_id
+                && (submission.request_id.is_some()
+                    || run.submission.submitted_at_ms == submission.submitted_at_ms)
+        };
+        let runs = self.find_runs_by_key(state, &submission.key)?;
+        if let Some(run) = runs.into_iter().find(is_same_run) {
+            let lacks_outcome = run.outcome.is_none() && exported.run.outcome.is_some();
+            let can_finish = lacks_outcome && state.origins.is_imported(run.id);
+            return Ok(can_finish.then_some(ImportAction::Finish(run.id)));
+        }
+        let is_known = state.origins.is_deleted(exported, &state.deleted_runs)
+            || state.recent_requests.find_response(submission).is_some();
+        Ok((!is_known).then_some(ImportAction::Insert))
+    }
+
+    /// Returns `handle` with the id that its run has in `state`, which an import changes.
+    pub fn resolve_handle(&self, state: &LogState, handle: RunHandle) -> Result<RunHandle> {
+        let ids = Vec::from_iter(state.origins.iter_imported_ids(handle.id));
+        if !handle.has_checksum() || ids.is_empty() {
+            return Ok(handle);
+        }
+        for &id in [handle.id].iter().chain(&ids) {
+            let candidate = RunHandle { id, ..handle };
+            if self.find_handle(state, id)? == Some(candidate) {
+                return Ok(candidate);
+            }
+        }
+        // A deleted run is recognized by its id alone.
+        let deleted_id = ids.into_iter().find(|id| state.deleted_runs.contains(id));
+        Ok(deleted_id.map_or(handle, |id| RunHandle { id, ..handle }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fleetcheck_job::RunSpec;
+    use tempfile::TempDir;
+
+    use super::*;
+    use crate::log::{Command, MAX_QUEUE_LENGTH, Outcome, Submission};
+
+    /// A log whose leader has `term`.
+    struct TestLog {
+        store: Store,
+        state: LogState,
+        term: u64,
+        commands: Vec<Command>,
+        _directory: TempDir,
+    }
+
+    fn create_submission(model: &str) -> Submission {
+        Submission::new(RunSpec::new("model.m", model))
+    }
+
+    impl TestLog {
+        fn new(term: u64) -> Self {
+            let directory = tempfile::tempdir().unwrap();
+            Self {
+                store: Store::open(&directory.path().join("log.redb"), "test").unwrap(),
+                state: LogState::default(),
+                term,
+                commands: Vec::new(),
+                _directory: directory,
+            }
+        }
+
+        /// Replays all commands as one batch, which must give the same state.
+        fn create_fork(&self, term: u64) -> Self {
+            let mut fork = Self::new(term);
+            fork.commands = self.commands.clone();
+            (fork
+                .store
+                .apply_commands(&mut fork.state, self.commands.clone()))
+            .unwrap();
+            assert_eq!(fork.state, self.state);
+            fork
+        }
+
+        fn apply_command(&mut self, command: Command) -> RunId {
+            self.commands.push(command.clone());
+            let responses = self.store.apply_commands(&mut self.state, vec![command]);
+            responses.unwrap().remove(0).unwrap()
+        }
+
+        fn submit_run(&mut self, submission: &Submission) -> RunHandle {
+            let id = self.apply_command(Command::Submit {
+                submission: submission.clone().into(),
+                max_queue_length: MAX_QUEUE_LENGTH,
+                term: self.term,
+            });
+            RunHandle::new(id, submission)
+        }
+
+        fn cancel_run(&mut self, run: RunId) {
+            self.apply_command(Command::Cancel { run, ending: None });
+        }
+
+        fn save_run(&mut self) -> RunHandle {
+            let handle = self.submit_run(&create_submission(""));
+            self.cancel_run(handle.id);
+            handle
+        }
+
+        fn delete_run(&mut self, id: RunId) {
+            self.apply_command(Command::DeleteRuns([id..=id].into()));
+        }
+
+        fn import_log(&mut self, Self { store, state, .. }: &Self) {
+            let deletions = state.origins.export_deletions(&state.deleted_runs);
+            self.apply_command(Command::ImportDeletions(deletions));
+            for run in (1..=state.last_run_id).filter_map(|id| store.find_run(state, id).unwrap()) {
+                self.apply_command(Command::ImportRun(state.export_run(run).into()));
+            }
+            self.create_fork(0);
+        }
+
+        fn find_run(&self, handle: RunHandle) -> Option<Run> {
+            let handle = self.store.resolve_handle(&self.state, handle).unwrap();
+            let run = self.store.find_run(&self.state, handle.id).unwrap();
+            run.filter(|run| handle.matches(run))
+        }
+    }
+
+    #[test]
+    fn an_import_is_idempotent_and_restores_no_deleted_run() {
+        // Log formats 1 and 2 have the term 0.
+        for first_term in [0, 1] {
+            let mut ancestor = TestLog::new(first_term);
+            let [kept, deleted] = [(); 2].map(|()| ancestor.save_run());
+            let [mut current, mut diverged] = [2, 3].map(|term| ancestor.create_fork(term));
+            let [own, imported] = [current.save_run(), diverged.save_run()];
+            current.delete_run(deleted.id);
+            current.delete_run(own.id);
+            diverged.delete_run(kept.id);
+            for _ in 0..2 {
+                current.import_log(&diverged);
+                let ids = [kept, deleted, own, imported].map(|it| Some(current.find_run(it)?.id));
+                assert_eq!(ids, [Some(1), None, None, Some(4)]);
+            }
+            current.delete_run(4);
+            current.import_log(&diverged);
+            assert_eq!(current.state.last_run_id, 4);
+        }
+    }
+
+    #[test]
+    fn a_lagging_copy_undoes_no_cancellation_and_no_deletion_in_either_order() {
+        let mut lagging = TestLog::new(1);
+        let [cancelled, deleted] = [(); 2].map(|()| lagging.submit_run(&create_submission("")));
+        let mut complete = lagging.create_fork(1);
+        (1..=2).for_each(|id| complete.cancel_run(id));
+        complete.delete_run(deleted.id);
+        for logs in [[&lagging, &complete], [&complete, &lagging]] {
+            let mut current = TestLog::new(2);
+            logs.into_iter().for_each(|log| current.import_log(log));
+            let outcome = current.find_run(cancelled).unwrap().outcome;
+            assert_eq!(outcome, Some(Outcome::Cancelled));
+            assert_eq!(current.find_run(deleted), None);
+            assert!(current.state.queue.is_empty());
+        }
+    }
+
+    #[test]
+    fn every_handle_of_a_run_selects_it_after_two_imports() {
+        let [mut first, mut second, mut third] = [1, 2, 3].map(TestLog::new);
+        let [handle, other] = [first.save_run(), second.save_run()];
+        second.import_log(&first);
+        let second_handle = second.find_run(handle).unwrap().get_handle();
+        let own = third.save_run();
+        third.import_log(&second);
+        third.import_log(&first);
+        let handles = [own, 1.into(), other, handle, second_handle];
+        assert_eq!(
+            handles.map(|it| third.find_run(it).unwrap().id),
+            [1, 1, 2, 3, 3]
+        );
+        assert_eq!(third.state.last_run_id, 3);
+    }
+
+    #[test]
+    fn a_key_that_both_logs_have_used_selects_the_run_of_the_same_model() {
+        let mut logs = [1, 2].map(TestLog::new);
+        let mut submissions = ["first", "second"].map(create_submission);
+        for (log, submission) in logs.iter_mut().zip(&mut submissions) {
+            submission.key = "nightly".to_owned();
+            log.submit_run(submission);
+            submission.request_id = None;
+        }
+        let [mut current, diverged] = logs;
+        current.import_log(&diverged);
+        assert_eq!(submissions.map(|it| current.submit_run(&it).id), [1, 2]);
+    }
+}

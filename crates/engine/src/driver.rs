@@ -326,7 +326,7 @@ impl Driver {
         describe_coverage(&self.search, &self.compiled)
     }
 
-    fn publish_progress(&self) {
+    fn publish_progress(&mut self) {
         let ledger = &self.search.ledger;
         let executor = self
             .executor
@@ -334,7 +334,11 @@ impl Driver {
             .filter(|_| self.strategy == ledger.strategy);
         let stored_count = executor.map_or(0, |executor| executor.count_stored_states());
         *self.compiled.round_orbit_count.lock() = 0;
+        let has_tail = self.compiled.problem.order == SearchOrder::Levels
+            && !matches!(self.search.step, Step::Inventory);
+        let ledger_tail = has_tail.then(|| self.logged.get_tail(ledger)).flatten();
         *self.progress.lock() = Progress {
+            ledger_tail,
             owned_state_count: ledger.scale_stored_count(stored_count),
             is_handed_over: self.search.is_dispensable(self.member),
             ..describe_progress(&self.search, &self.compiled)

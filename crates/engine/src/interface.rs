@@ -10,7 +10,7 @@
 use fleetcheck_model::{CompileError, FailureId};
 use serde::{Deserialize, Serialize};
 
-use crate::{LedgerEntry, LedgerUpdate, Space, Tally};
+use crate::{LedgerEntry, LedgerTail, LedgerUpdate, Space, Tally};
 
 /// Why a state is the end of a counterexample.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -125,6 +125,8 @@ pub struct Progress {
     pub is_handed_over: bool,
     /// In a simulation, and in a search once random walks beside it have found a violation.
     pub walks: Option<Box<WalkProgress>>,
+    /// Present if the result of the run lists its levels.
+    pub ledger_tail: Option<std::sync::Arc<LedgerTail>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -104,6 +104,25 @@ pub struct LedgerUpdate {
     pub levels: Vec<LedgerEntry>,
 }
 
+/// The closed levels of a search that the receiver's ledger may lack.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerTail {
+    pub update: LedgerUpdate,
+    /// The levels after `update`. They form no page yet, so the log cannot hold them.
+    pub unpaged_levels: Vec<Tally>,
+}
+
+impl LedgerTail {
+    /// Returns `entries` with these levels, unless there is a gap or `entries` has more. The result
+    /// is only for counting.
+    pub fn complete_entries(&self, entries: &[LedgerEntry]) -> Option<Vec<LedgerEntry>> {
+        let (prefix, overlap) = entries.split_at_checked(self.update.first_level as usize)?;
+        let unpaged = self.unpaged_levels.iter().copied().map(LedgerEntry::Level);
+        let paged = prefix.iter().chain(&self.update.levels).cloned();
+        (self.update.levels.starts_with(overlap)).then(|| paged.chain(unpaged).collect())
+    }
+}
+
 /// Returns the last strategy of `entries`, and the entries that follow it.
 pub(crate) fn find_current_entries(
     entries: &[LedgerEntry],

@@ -15,18 +15,30 @@ use crate::file_replacement::replace_file;
 use crate::kept_files::refuse_kept_file;
 
 const MAX_INPUT_BYTES: u64 = 256 << 20;
+/// A check can write a schedule that exceeds `MAX_INPUT_BYTES`.
+const MAX_SCHEDULE_BYTES: u64 = 4 << 30;
 
 /// Reads a file that the user named. See [`decode_text`].
 pub fn read_text_file(path: &Path) -> Result<String> {
+    read_limited_text(path, MAX_INPUT_BYTES)
+}
+
+/// As [`read_text_file`], with a higher limit unless `path` is a stream, which may be endless.
+pub fn read_schedule_file(path: &Path) -> Result<String> {
+    match path.is_file() {
+        true => read_limited_text(path, MAX_SCHEDULE_BYTES),
+        false => read_text_file(path),
+    }
+}
+
+fn read_limited_text(path: &Path, max_bytes: u64) -> Result<String> {
     let read_bytes = || {
-        let mut bytes = Vec::new();
-        let length = File::open(path)?
-            .take(MAX_INPUT_BYTES + 1)
-            .read_to_end(&mut bytes)?;
+        let (file, mut bytes) = (File::open(path)?, Vec::new());
         ensure!(
-            length as u64 <= MAX_INPUT_BYTES,
+            file.metadata()?.len() <= max_bytes
+                && file.take(max_bytes + 1).read_to_end(&mut bytes)? as u64 <= max_bytes,
             "it exceeds the limit of {} MiB",
-            MAX_INPUT_BYTES >> 20
+            max_bytes >> 20
         );
         Ok(bytes)
     };

@@ -1,12 +1,12 @@
 //! The result of a run that was stopped: what holds so far, and what is still open.
 
+use std::borrow::Cow;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use fleetcheck_engine::{
-    Coverage, LedgerEntry, Progress, SearchOrder, find_furthest_levels, is_in_unlogged_page,
-    measure_anonymous_bytes,
+    Coverage, LedgerEntry, Progress, SearchOrder, find_furthest_levels, measure_anonymous_bytes,
 };
 use fleetcheck_frontend::StopFlag;
 use itertools::Itertools;
@@ -29,8 +29,8 @@ impl Job {
         coverage: Option<Coverage>,
         reason: String,
     ) -> RunResult {
-        let mut result = self.create_incomplete(levels, reason);
-        result.set_found_counts(&self.spec, levels, Some(progress));
+        let mut result = self.create_incomplete(&append_tail(levels, Some(progress)), reason);
+        result.states = RunResult::count_found_states(&self.spec, levels, Some(progress));
         // The ledger of a resumed search is published only after its first round.
         let is_current = result.states == progress.state_count;
         if let Some(coverage) = coverage.filter(|_| is_current && progress.state_count > 0) {
@@ -51,29 +51,15 @@ impl RunResult {
         levels: &[LedgerEntry],
         progress: Option<&Progress>,
     ) -> u128 {
-        let logged_count = find_furthest_levels(levels).iter().map(|it| it.count).sum();
-        // In level order, the count is that of the logged levels, unless the log lacks their last page.
-        let has_levels = spec.options.select_order() == SearchOrder::Levels;
-        let progress = progress.filter(|it| !has_levels || is_in_unlogged_page(levels, it.depth));
+        let levels = append_tail(levels, progress);
+        let logged_count = find_furthest_levels(&levels)
+            .iter()
+            .map(|it| it.count)
+            .sum();
+        // In level order, the count is the sum of `level_counts`.
+        let progress = progress.filter(|_| spec.options.select_order() != SearchOrder::Levels);
         let live_count = progress.map_or(0, |it| it.state_count);
         (spec.adjustments.orbit_count).unwrap_or(live_count.max(logged_count))
-    }
-
-    /// Sets `states` and `depth`, which are those of `levels` before the call.
-    fn set_found_counts(
-        &mut self,
-        spec: &RunSpec,
-        levels: &[LedgerEntry],
-        progress: Option<&Progress>,
-    ) {
-        let state_count = Self::count_found_states(spec, levels, progress);
-        if let Some(progress) = progress
-            && state_count > self.states
-            && state_count == progress.state_count
-        {
-            self.depth = self.depth.map(|_| progress.depth);
-        }
-        self.states = state_count;
     }
 
     /// Creates the result of a search in other processes that has reached `progress`. It parses the
@@ -86,8 +72,8 @@ impl RunResult {
         reason: &str,
         has_ended: bool,
     ) -> Self {
-        let mut result = Self::create_incomplete(spec, levels, reason);
-        result.set_found_counts(spec, levels, progress);
+        let mut result = Self::create_incomplete(spec, &append_tail(levels, progress), reason);
+        result.states = Self::count_found_states(spec, levels, progress);
         if let Some((model, settings)) = parse_within_limits(spec) {
             let unknown = Progress::default();
             let progress = progress.unwrap_or(&unknown);
@@ -105,6 +91,15 @@ impl RunResult {
         result.has_unconfirmed_violation |= has_violation;
         result.adopt_walks(json.filter(|_| has_ended || !has_violation))
     }
+}
+
+/// Returns `levels`, followed by the closed levels that only `progress` has.
+fn append_tail<'a>(
+    levels: &'a [LedgerEntry],
+    progress: Option<&Progress>,
+) -> Cow<'a, [LedgerEntry]> {
+    let completed = progress.and_then(|it| it.ledger_tail.as_ref()?.complete_entries(levels));
+    completed.map_or(Cow::Borrowed(levels), Cow::Owned)
 }
 
 /// Parses `spec` in a process that has no budget for the run. A constant that is not evaluated within

@@ -65,6 +65,9 @@ pub struct RunResult {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub execution: Option<Execution>,
     pub violation: Option<Violation>,
+    /// Replaces the schedule of `violation` in a log that cannot hold its text. The reader of the log expands it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub compressed_schedule: Option<String>,
     /// Present if random walks gave this result.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub simulation: Option<crate::SimulationSummary>,
@@ -246,6 +249,7 @@ impl RunResult {
             stolen_chunks: 0,
             execution: None,
             violation: None,
+            compressed_schedule: None,
             simulation: None,
             model_file: spec.file_name.clone(),
             libraries: spec.libraries.clone(),

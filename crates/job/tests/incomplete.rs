@@ -1,8 +1,10 @@
 //! What a result claims when its search is stopped after any round.
 
+use std::collections::HashMap;
+
 use fleetcheck_engine::{
     Advance, Engine, EngineError, LedgerEntry, Outbox, Participant, Progress, Resources,
-    SearchOrder, Tally,
+    SearchOrder, Space, Tally,
 };
 use fleetcheck_job::{PropertyKind, RunResult, RunSpec, prepare};
 
@@ -94,36 +96,41 @@ fn a_run_that_stops_after_a_change_of_strategy_keeps_the_earlier_states() {
     }
 }
 
-/// Returns the result of a search in level order that stopped 100 levels after the last logged one.
-fn describe_deep_search() -> RunResult {
-    let ledger = vec![
-        LedgerEntry::Level(Tally {
-            count: 1,
-            checksum: 0
-        });
-        32_768
-    ];
-    let mut spec = RunSpec::new("counter.m", MODEL);
+#[test]
+fn a_stopped_deep_search_lists_every_level() {
+    let model = "var count: 0 .. 40000; startstate count := 0; end;
+                 rule count := (count + 1) % 36000; end;";
+    let mut spec = RunSpec::new("counter.m", model);
     spec.options.search = Some(SearchOrder::Levels);
-    let progress = Progress {
-        depth: 32_867,
-        state_count: 90_000,
-        transition_count: Some(200_000),
-        ..Progress::default()
-    };
-    RunResult::describe_remote_search(&spec, &ledger, Some(&progress), "", true)
-}
-
-#[test]
-fn a_stopped_deep_search_counts_the_states_after_its_last_page() {
-    let result = describe_deep_search();
-    assert_eq!((result.states, result.depth), (90_000, Some(32_867)));
-    assert_eq!(result.transitions, Some(200_000));
-}
-
-#[test]
-#[should_panic(expected = "level_counts lacks the last levels")]
-fn known_issue_a_stopped_deep_search_lists_every_level() {
-    let level_count = describe_deep_search().level_counts.unwrap().len();
-    assert_eq!(level_count, 32_868, "level_counts lacks the last levels");
+    spec.options.tuning.space = Some(Space::Flat);
+    let job = prepare(&spec).unwrap();
+    let engine = Engine::new(job.get_problem(), Resources::new(1, u64::MAX)).unwrap();
+    engine.begin_epoch(0, 1, &[]).unwrap();
+    let (mut ledger, mut depths) = (Vec::new(), HashMap::new());
+    loop {
+        engine.run_round(&NoPeers).unwrap();
+        match engine.advance_round(&engine.take_report()).unwrap() {
+            Advance::Finished(_) => break,
+            Advance::Continue(update) => ledger.extend(update.levels),
+        }
+        let progress = engine.get_progress();
+        if progress.depth < 30_000 {
+            continue;
+        }
+        let level_count = u128::from(progress.depth) + 1;
+        for result in [
+            job.describe_stopped_search(&ledger, &progress, None, "stop".into()),
+            RunResult::describe_remote_search(&spec, &ledger, Some(&progress), "", true),
+        ] {
+            assert!(result.level_counts == Some(vec![1; level_count as usize]));
+            assert_eq!(
+                (result.states, result.depth),
+                (level_count, Some(progress.depth))
+            );
+            assert_eq!(result.transitions, Some(level_count));
+            let depth = depths.entry(result.state_digest).or_insert(progress.depth);
+            assert_eq!(*depth, progress.depth, "two depths have one digest");
+        }
+    }
+    assert_eq!(depths.into_values().max(), Some(35_999));
 }

@@ -73,6 +73,8 @@ pub enum Operation {
         sources: Option<Sources>,
         search: Search,
     },
+    /// Finds the least state of `level`.
+    FindLeastState { level: usize, search: Search },
     /// Finds the least state of `level` with the successor `state`.
     FindPredecessor {
         level: usize,

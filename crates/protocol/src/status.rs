@@ -179,6 +179,11 @@ impl LiveStatus {
         let status = (self.run.iter().chain(&self.runs)).find(|status| status.run == run)?;
         Some(&status.progress).filter(|it| it.state_count > 0 || it.walks.is_some())
     }
+
+    /// Removes the ledger entries, which only a result needs.
+    pub fn remove_ledger_tails(&mut self) {
+        (self.run.iter_mut().chain(&mut self.runs)).for_each(|it| it.progress.ledger_tail = None);
+    }
 }
 
 impl LevelTiming {

@@ -11,6 +11,7 @@ use fleetcheck_protocol::ClusterOptions;
 use serde::{Deserialize, Serialize};
 
 use super::RunHandle;
+use crate::wire::decompress_schedule;
 use crate::{NodeId, RunId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -283,6 +284,9 @@ impl Run {
             Some(Outcome::Cancelled) => create_incomplete("the run was cancelled"),
             None => create_incomplete(&format!("the run is {}", self.get_phase())),
         };
+        decompress_schedule(&mut result).map_err(|error| {
+            JobError::Internal(format!("cannot decompress the saved schedule: {error}"))
+        })?;
         result.saved = self.outcome.is_some() && result.is_conclusive();
         // A later version may refuse the model. The verdict and the schedule remain.
         if let Err(error) = result.restore_trace(&self.submission.spec)

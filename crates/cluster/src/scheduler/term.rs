@@ -238,7 +238,7 @@ impl Term {
             let ended_epoch = find_ended_epoch(&proposal);
             let log_state = self.log.watch_state().borrow().clone();
             let mut command = create_command(proposal, &log_state, self.log.get_build_id());
-            // A run that ends without a result keeps what its random walks have found.
+            // A run that ends without a result keeps what its search and its random walks have found.
             if let Command::FinishRun {
                 run,
                 outcome: Outcome::Incomplete(_),
@@ -247,8 +247,7 @@ impl Term {
             } = &mut command
             {
                 let live = self.get_status(Some(*run));
-                let progress = live.get_progress(*run).filter(|it| it.walks.is_some());
-                ending.progress = progress.cloned().map(Box::new);
+                ending.progress = live.get_progress(*run).cloned().map(Box::new);
             }
             let result = self.log.propose_command(command).await;
             tracing::debug!(?result, "proposed a command");

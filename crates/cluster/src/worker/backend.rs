@@ -10,7 +10,7 @@ use fleetcheck_protocol::{Backend, RunId, Search};
 
 use super::WorkerContext;
 use crate::log::remove_long_trace;
-use crate::wire::{MAX_FRAME_BYTES, convert_job_error, decode_spec};
+use crate::wire::{MAX_FRAME_BYTES, compress_schedule, convert_job_error, decode_spec};
 
 /// A result must fit in one frame, or its worker would resend it forever.
 const MAX_RESULT_BYTES: usize = MAX_FRAME_BYTES - (1 << 10);
@@ -111,10 +111,16 @@ impl Search for EngineSearch {
     }
 }
 
-/// Encodes `result`. If it exceeds `max_bytes`, its violation loses the schedule and keeps the verdict.
+/// Encodes `result`. If it exceeds `max_bytes`, its schedule is compressed. If it still does, its violation
+/// loses the schedule and keeps the verdict.
 fn encode_within_limit(result: RunResult, max_bytes: usize) -> Result<Vec<u8>, Outcome> {
     let mut result = remove_long_trace(result);
     let mut bytes = encode_message(&result);
+    if bytes.len() > max_bytes {
+        compress_schedule(&mut result)
+            .map_err(|error| Outcome::Internal(format!("cannot compress the schedule: {error}")))?;
+        bytes = encode_message(&result);
+    }
     let excess = format!(
         "the result takes {} bytes, but the log accepts at most {max_bytes}; check the model on one machine",
         bytes.len()
@@ -122,7 +128,7 @@ fn encode_within_limit(result: RunResult, max_bytes: usize) -> Result<Vec<u8>, O
     if bytes.len() > max_bytes
         && let Some(violation) = &mut result.violation
     {
-        (violation.schedule, violation.trace) = (None, Vec::new());
+        (result.compressed_schedule, violation.trace) = (None, Vec::new());
         (violation.loop_start, violation.explanation) = (None, None);
         (result.warnings).push(format!("the schedule is omitted: {excess}"));
         bytes = encode_message(&result);
@@ -138,32 +144,56 @@ mod tests {
     use fleetcheck_job::{RunSpec, Verdict, Violation};
 
     use super::*;
+    use crate::log::{self, Run, Submission};
 
-    /// Returns what the leader receives of a violation whose schedule alone reaches the limit.
-    fn transfer_oversized_violation() -> RunResult {
-        const MAX_BYTES: usize = 1 << 16;
+    const MAX_BYTES: usize = 1 << 16;
+
+    /// Returns what a client reads of a violation with `schedule`.
+    fn transfer_violation(schedule: &str) -> RunResult {
+        let spec = RunSpec::new("model.m", "");
         let result = RunResult {
             verdict: Verdict::Violation,
             violation: Some(Violation {
-                schedule: Some(" ".repeat(MAX_BYTES)),
+                schedule: Some(schedule.to_owned()),
                 ..Violation::default()
             }),
-            ..RunResult::create_incomplete(&RunSpec::new("model.m", ""), &[], "")
+            ..RunResult::create_incomplete(&spec, &[], "")
         };
-        postcard::from_bytes(&encode_within_limit(result, MAX_BYTES).unwrap()).unwrap()
+        let bytes = encode_within_limit(result, MAX_BYTES).unwrap();
+        assert!(bytes.len() <= MAX_BYTES);
+        let run = Run {
+            outcome: Some(log::Outcome::Result(postcard::from_bytes(&bytes).unwrap())),
+            ..Run::new(1, Submission::new(spec).into())
+        };
+        run.get_result().unwrap()
+    }
+
+    fn transfer_incompressible_violation() -> RunResult {
+        let mut random = fastrand::Rng::with_seed(1);
+        transfer_violation(&String::from_iter(
+            (0..MAX_BYTES).map(|_| random.alphanumeric()),
+        ))
     }
 
     #[test]
-    fn an_oversized_violation_keeps_its_verdict() {
-        let result = transfer_oversized_violation();
+    fn an_oversized_violation_keeps_its_schedule() {
+        let schedule = "    {\n      \"name\": \"increment\"\n    },\n".repeat(MAX_BYTES);
+        let result = transfer_violation(&schedule);
+        assert!(result.get_schedule() == Some(&schedule));
+        assert!(result.compressed_schedule.is_none() && result.warnings.is_empty());
+    }
+
+    #[test]
+    fn an_incompressible_violation_keeps_its_verdict() {
+        let result = transfer_incompressible_violation();
         assert_eq!(result.verdict, Verdict::Violation);
         assert!(result.warnings[0].starts_with("the schedule is omitted"));
     }
 
     #[test]
     #[should_panic(expected = "the schedule is missing")]
-    fn known_issue_an_oversized_violation_keeps_its_schedule() {
-        let violation = transfer_oversized_violation().violation.unwrap();
+    fn known_issue_an_incompressible_violation_keeps_its_schedule() {
+        let violation = transfer_incompressible_violation().violation.unwrap();
         assert!(violation.schedule.is_some(), "the schedule is missing");
     }
 }

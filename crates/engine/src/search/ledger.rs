@@ -12,7 +12,7 @@ use super::report::LevelReport;
 use super::weight::Weight;
 use crate::error::ensure;
 use crate::{
-    EngineError, LedgerEntry, LedgerUpdate, LevelPage, SearchOrder, Strategy, Tally,
+    EngineError, LedgerEntry, LedgerTail, LedgerUpdate, LevelPage, SearchOrder, Strategy, Tally,
     count_ledger_levels, find_current_entries,
 };
 
@@ -112,14 +112,27 @@ impl Ledger {
         }
     }
 
+    /// Returns the tally of `level` with its count of orbits.
+    fn convert_level(&self, level: &Level) -> Tally {
+        Tally {
+            count: self.convert_weight(level.state_weight),
+            ..level.tally
+        }
+    }
+
+    /// Returns the levels after the last entry of [`Self::create_entry`].
+    fn list_unpaged_levels(&self) -> Vec<Tally> {
+        let recent = self.levels.get_recent_levels();
+        let entry_count = UNCOMPRESSED_LEVEL_COUNT.saturating_sub(self.levels.len() - recent.len());
+        let levels = recent.iter().skip(entry_count);
+        levels.map(|level| self.convert_level(level)).collect()
+    }
+
     /// Returns the entry at `index` after the strategy, as the replicated log holds it.
     fn create_entry(&self, index: usize) -> Option<LedgerEntry> {
         let Some(page_index) = index.checked_sub(UNCOMPRESSED_LEVEL_COUNT) else {
             let level = (index < self.levels.len()).then(|| self.levels.read_level(index))?;
-            return Some(LedgerEntry::Level(Tally {
-                count: self.convert_weight(level.state_weight),
-                ..level.tally
-            }));
+            return Some(LedgerEntry::Level(self.convert_level(&level)));
         };
         let first_level = UNCOMPRESSED_LEVEL_COUNT + page_index * PAGE_LENGTH;
         let page = self.levels.get_compressed_page(first_level)?;
@@ -215,6 +228,8 @@ pub struct LoggedLedger {
     levels: Vec<LedgerEntry>,
     /// The entries that have been compared with those of the search.
     checked_count: usize,
+    /// The last result of [`Self::get_tail`], with the level count of its ledger.
+    tail: Option<(usize, Arc<LedgerTail>)>,
 }
 
 impl LoggedLedger {
@@ -225,6 +240,7 @@ impl LoggedLedger {
             strategy: strategy.cloned(),
             levels: levels.to_vec(),
             checked_count: 0,
+            tail: None,
         }
     }
 
@@ -233,6 +249,35 @@ impl LoggedLedger {
             first_level: self.entry_count as u32,
             levels: Vec::new(),
         }
+    }
+
+    /// Returns the levels of `ledger` that [`Self::extend`] has not returned, unless the log has another
+    /// strategy or more levels.
+    pub fn get_tail(&mut self, ledger: &Ledger) -> Option<Arc<LedgerTail>> {
+        self.strategy
+            .as_ref()
+            .filter(|it| **it == ledger.strategy)?;
+        let (level_count, mut update) = (ledger.levels.len(), self.create_empty_update());
+        match &self.tail {
+            Some((count, tail)) if *count == level_count => return Some(Arc::clone(tail)),
+            Some((count, tail))
+                if *count < level_count && tail.update.first_level == update.first_level =>
+            {
+                update.clone_from(&tail.update);
+            }
+            _ => {}
+        }
+        if let Some(index) = self.levels.len().checked_sub(1) {
+            ledger.create_entry(index)?;
+        }
+        let indexes = self.levels.len() + update.levels.len()..;
+        (update.levels).extend(indexes.map_while(|index| ledger.create_entry(index)));
+        let tail = Arc::new(LedgerTail {
+            update,
+            unpaged_levels: ledger.list_unpaged_levels(),
+        });
+        self.tail = Some((level_count, Arc::clone(&tail)));
+        Some(tail)
     }
 
     /// Returns the entries that `ledger` adds. Its levels must equal the logged ones, and include
@@ -246,7 +291,7 @@ impl LoggedLedger {
         if self.strategy.as_ref() != Some(&ledger.strategy) {
             let entry = LedgerEntry::Strategy(Arc::clone(&ledger.strategy));
             self.strategy = Some(Arc::clone(&ledger.strategy));
-            (self.levels, self.checked_count) = (Vec::new(), 0);
+            (self.levels, self.checked_count, self.tail) = (Vec::new(), 0, None);
             update.levels.push(entry);
         }
         while let Some(entry) = ledger.create_entry(self.checked_count) {

@@ -114,7 +114,8 @@ pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
         }
         ClusterCommand::Up(arguments) => run_all_nodes(arguments)?,
         ClusterCommand::Status(arguments) => {
-            let status = arguments.client.create_client()?.get_status()?;
+            let mut status = arguments.client.create_client()?.get_status()?;
+            status.live.remove_ledger_tails();
             print_value(&status, arguments.json, format_cluster_status)?;
         }
         ClusterCommand::Add(arguments) => add_nodes(arguments)?,

@@ -12,7 +12,7 @@ use fleetcheck_job::{
 use crate::arguments::{NodeResourceArguments, create_enum_parser, get_default_data_directory};
 use crate::console::print_value;
 use crate::exit::{CommandError, ExitStatus};
-use crate::files::read_text_file;
+use crate::files::read_schedule_file;
 use crate::model_files::ModelArguments;
 use crate::output::explanation::format_explanation;
 use crate::output::text::format_violation;
@@ -52,7 +52,7 @@ pub struct ReplayArguments {
 }
 
 pub fn run_replay(arguments: &ReplayArguments) -> Result<ExitStatus> {
-    let schedule = Schedule::parse_json(read_text_file(&arguments.schedule)?.as_bytes())
+    let schedule = Schedule::parse_json(read_schedule_file(&arguments.schedule)?.as_bytes())
         .with_context(|| CommandError::Invalid(arguments.schedule.display().to_string()))?;
     let saved_config = schedule.config.as_ref().map(|lines| SourceFile {
         name: format!(

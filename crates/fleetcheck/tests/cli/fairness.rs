@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use serde_json::Value;
 
-use crate::support::{Sandbox, assert_contains};
+use crate::support::{ChildGuard, Sandbox, assert_contains, wait_until};
 
 const LIVELOCK: &str = include_str!("../../../../models/livelock.m");
 
@@ -178,4 +178,41 @@ fn nested_temporal_properties_have_the_verdicts_of_tlc() {
             );
         }
     }
+}
+
+#[test]
+fn the_rounds_of_a_lasso_are_linear_in_its_prefix() {
+    let sandbox = Sandbox::new("");
+    let module = r"---- MODULE Clock ----
+EXTENDS Naturals
+VARIABLES now, parity
+Next == parity' = 1 - parity /\ now' = IF now = 500 THEN 499 ELSE now + 1
+Spec == now = 0 /\ parity = 0 /\ [][Next]_<<now, parity>> /\ WF_<<now, parity>>(Next)
+Overflows == <>(now = 501)
+====";
+    sandbox.write_file("Clock.tla", module);
+    sandbox.write_file("Clock.cfg", "SPECIFICATION Spec PROPERTY Overflows");
+    // One search per step of the prefix takes 125,000 rounds.
+    sandbox.set_breakpoint("counterexample", 15_000);
+    let options = [
+        "--space flat",
+        "--space sets",
+        "--local-cluster 2 --full-width",
+    ];
+    let schedules = options.map(|options| {
+        let arguments = format!("check Clock.tla --threads 1 --schedule-out lasso.json {options}");
+        let mut command = sandbox.create_command(&arguments);
+        let mut check = ChildGuard(command.stdout(std::process::Stdio::null()).spawn().unwrap());
+        wait_until(|| {
+            assert_eq!(
+                sandbox.wait_for_hits(0, || false).len(),
+                0,
+                "too many rounds"
+            );
+            check.0.try_wait().unwrap().is_some()
+        });
+        assert_eq!(check.0.wait().unwrap().code(), Some(1));
+        sandbox.read_file("lasso.json")
+    });
+    assert!(schedules.iter().all(|schedule| *schedule == schedules[0]));
 }

@@ -84,3 +84,52 @@ fn cancelled_run_reports_its_time_constants_and_counts() {
     assert_contains(&text, "MULTIPLIER=48271");
     assert_contains(&text, "deadlock: no violation in the states found so far");
 }
+
+const DEEP_COUNTER: &str = "var count: 0 .. 1000000000; startstate count := 0; end;
+rule count < 1000000000 ==> count := count + 1; end;";
+
+/// Asserts that `result` lists the first `level_count` levels of `DEEP_COUNTER`.
+#[track_caller]
+fn assert_deep_levels(result: &serde_json::Value, level_count: u32) {
+    let counts = result["level_counts"].as_array().unwrap();
+    assert_eq!(counts.len(), level_count as usize);
+    assert!(counts.iter().all(|count| count == 1));
+    assert_eq!(result["states"], level_count);
+    assert_eq!(result["transitions"], level_count);
+    assert_eq!(result["depth"], level_count - 1);
+}
+
+#[test]
+fn a_cancelled_deep_search_lists_every_closed_level() {
+    for worker_count in [1, 2] {
+        let sandbox = Sandbox::new(DEEP_COUNTER);
+        let cluster = TestCluster::start(&sandbox, worker_count);
+        sandbox.set_breakpoint("exploring", 40_000);
+        let run = cluster.submit_run("--search levels --space flat");
+        let (_, level) = sandbox.wait_for_hits(1, || false).pop_first().unwrap();
+        let get_depth = || Some(cluster.get_status().live.get_progress(run)?.depth);
+        wait_until(|| get_depth() == Some(level - 1));
+        cluster.cancel_run(run);
+        assert_deep_levels(&cluster.run_command(&format!("report {run}"), 0), level);
+    }
+}
+
+#[test]
+fn a_count_overflow_on_a_cluster_reports_the_states_before_it() {
+    let sandbox = Sandbox::new(
+        "var flags: array [1 .. 170] of boolean; startstate clear flags; end;
+         ruleset index: 1 .. 170 do rule !flags[index] ==> flags[index] := true; end; end;",
+    );
+    let cluster = TestCluster::start(&sandbox, 2);
+    for order in ["closure", "levels"] {
+        let options = format!("--search {order} --space sets --deadlock off --memory-limit 500MiB");
+        let result = cluster.run_command(&format!("check model.m --threads 2 {options}"), 3);
+        let reason = result["incomplete_reason"].as_str().unwrap();
+        assert_contains(reason, "exceeds 2^128");
+        assert!(
+            result["states"].as_f64() > Some(1e36),
+            "{order}: {}",
+            result["states"]
+        );
+    }
+}

@@ -17,6 +17,10 @@ use crate::evaluator::{PredicateEvaluator, StepLabel};
 use crate::operation::{Operation, Register, Search, Sources, Target};
 use crate::{Problem, Result, create_internal_error};
 
+/// A failed search visits every reachable state. After this many, a new candidate starts in the last level
+/// of that search, and no longer at its source, which gives a shorter lasso.
+const MAX_NEAR_RESTART_COUNT: usize = 16;
+
 /// What the candidate has done about one obligation.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Status {
@@ -32,6 +36,7 @@ pub struct CycleSearch {
     evaluated_count: usize,
     /// The obligation to whose target the last path leads.
     approached: Option<usize>,
+    restart_count: usize,
 }
 
 impl CycleSearch {
@@ -42,20 +47,35 @@ impl CycleSearch {
             obligations: obligations.map(|it| (it, Status::default())).collect(),
             evaluated_count: 0,
             approached: None,
+            restart_count: 0,
         }
     }
 
-    /// Takes the result of the last search.
-    pub fn add_path(&mut self, path: Option<Path>) -> Result {
+    /// Takes `path`, which is the result of `search`. Returns the search for the start of a new candidate,
+    /// if it needs one.
+    pub fn add_path(
+        &mut self,
+        path: Option<Path>,
+        search: &PathSearch,
+    ) -> Result<Option<(PathSearch, Operation)>> {
         match path {
             Some(path) => extend_path(&mut self.candidate, path),
             None if self.candidate.len() > 1 => {
                 let obligations = self.obligations.drain(..).map(|entry| entry.0).collect();
-                *self = Self::new(self.candidate.pop().expect("it has states"), obligations);
+                *self = Self {
+                    restart_count: self.restart_count + 1,
+                    ..Self::new(self.candidate.pop().expect("it has states"), obligations)
+                };
+                if self.restart_count > MAX_NEAR_RESTART_COUNT
+                    && let Some(selection) = search.select_furthest_state()
+                {
+                    self.candidate.clear();
+                    return Ok(Some(selection));
+                }
             }
             None => return Err(create_internal_error("a fair state has no fair path")),
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Returns `None` if the candidate is a fair cycle.

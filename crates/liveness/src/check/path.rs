@@ -38,6 +38,21 @@ impl PathSearch {
         )
     }
 
+    /// After a search that has visited all reachable states, starts one whose path is only the least state
+    /// of the last level. Returns `None` if no state was visited.
+    pub fn select_furthest_state(&self) -> Option<(Self, Operation)> {
+        let operation = Operation::FindLeastState {
+            level: self.level.checked_sub(1)?,
+            search: self.search.clone(),
+        };
+        let selection = Self {
+            level: 0,
+            max_level: 0,
+            ..self.clone()
+        };
+        Some((selection, operation))
+    }
+
     /// The result is `None` if no target lies within `max_level` steps.
     pub fn advance(&mut self, report: Report) -> Result<Next<Option<Path>>> {
         let search = self.search.clone();

@@ -96,10 +96,10 @@ impl Trace {
         let operation;
         (self.search, operation) = match (&mut self.segment, path) {
             (Segment::Stage(0), None) => return Ok(Next::Finished(None)),
-            (Segment::Cycle(search), path) => {
-                search.add_path(path)?;
-                self.continue_cycle(pattern, problem)?
-            }
+            (Segment::Cycle(search), path) => match search.add_path(path, &self.search)? {
+                Some(selection) => selection,
+                None => self.continue_cycle(pattern, problem)?,
+            },
             (_, None) => return Err(create_internal_error("a stage of the lasso lacks its path")),
             (Segment::Suffix(cycle), Some(path)) => {
                 extend_path(&mut self.prefix, path);

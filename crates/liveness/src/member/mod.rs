@@ -250,6 +250,10 @@ fn run_operation<S: NodeSpace>(
             search::visit_level(threads, environment, graph, search)?;
             return Ok(threads.take_report(environment.space));
         }
+        Operation::FindLeastState { level, ref search } => {
+            search::find_least_state(threads, round, level, search)?;
+            return Ok(threads.take_report(environment.space));
+        }
         Operation::FindPredecessor {
             level,
             ref state,

@@ -204,6 +204,20 @@ pub fn visit_level<S: NodeSpace>(
     })
 }
 
+pub fn find_least_state<S: NodeSpace>(
+    threads: &mut Threads<S>,
+    round: Round<S>,
+    level: usize,
+    search: &Search,
+) -> Result {
+    let tasks = split_tasks(threads, &round.graph.levels[level]);
+    threads.run_tasks(round, tasks.len(), |worker, task| {
+        visit_entries(worker, round, tasks[task], |visitor, set| {
+            report_least_state(visitor, set, search)
+        })
+    })
+}
+
 pub fn find_predecessor<S: NodeSpace>(
     threads: &mut Threads<S>,
     round: Round<S>,

@@ -1,6 +1,7 @@
 //! The live status that the scheduler reports.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::claim::Class;
@@ -11,10 +12,21 @@ use crate::status::{Event, LiveStatus, RunStatus, WorkerMetrics, WorkerState, Wo
 use crate::{NodeId, RunId};
 
 pub fn describe_run(run: &ActiveRun, now: Duration) -> RunStatus {
-    RunStatus {
-        elapsed: run.epochs.get_elapsed_time(now),
-        ..run.status.clone()
+    let mut status = run.status.clone();
+    status.elapsed = run.epochs.get_elapsed_time(now);
+    // A reader has only the committed entries.
+    let committed_count = run.record.ledger.len();
+    if let Some(tail) = &mut status.progress.ledger_tail
+        && let Some(entries) = run
+            .epochs
+            .ledger
+            .get(committed_count..tail.update.first_level as usize)
+    {
+        let update = &mut Arc::make_mut(tail).update;
+        update.first_level = committed_count as u32;
+        update.levels.splice(..0, entries.iter().cloned());
     }
+    status
 }
 
 /// With `selected`, the status has only that run, its members and its events.

@@ -1,5 +1,6 @@
 //! What member 0 collects for the leader during an epoch.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use fleetcheck_engine::{EngineError, LedgerEntry, LedgerUpdate, Progress, is_in_unlogged_page};
@@ -68,7 +69,15 @@ impl Reporter {
         self.sent_level_count = 0;
     }
 
-    pub fn take_update(&mut self, run_epoch: RunEpoch, progress: Progress) -> RunUpdate {
+    pub fn take_update(&mut self, run_epoch: RunEpoch, mut progress: Progress) -> RunUpdate {
+        // The round of a sole owner lasts until it needs the others, so its levels are logged meanwhile.
+        // `record_levels` gets the same entries later, and reports a mismatch.
+        progress.ledger_tail = progress.ledger_tail.take().and_then(|mut tail| {
+            let update = &mut Arc::make_mut(&mut tail).update;
+            extend_ledger(&mut self.ledger, update).ok()?;
+            update.first_level += std::mem::take(&mut update.levels).len() as u32;
+            Some(tail)
+        });
         let first_level = std::mem::replace(&mut self.sent_level_count, self.ledger.len());
         // A simulation has no ledger, and has recovered with the first round after its inventory.
         let is_simulating =

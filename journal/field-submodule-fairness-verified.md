@@ -6,8 +6,7 @@
 - **Cause:** `ENABLED` ranged only over the variables of the instance with its own number, and a module without parameters had no number.
 - **Fix:** `ENABLED` ranges over the variables of its instance and of all enclosing ones. A module that has or imports `ENABLED`, `WF` or `SF` is
   resolved once per instance. `\cdot` under such an `ENABLED` lost the variables between its steps, and is now refused.
-- **Open:** In `G!Can(G!Increment)`, the argument comes from outside `G` and should keep the mapping, but does not. Telling it from an argument
-  within `G` needs the instance of each argument, which the unfolding of temporal formulas discards.
+- **Follow-up:** [tla-instance-argument-loses-mapping](tla-instance-argument-loses-mapping.md).
 - **Rejected:** Following TLC for an action that is an argument or a `LET` definition. TLC applies the mapping to it, so with `count <- 0` it verifies
   `FairTo(Increment)` although it refutes the expansion `WF_count(Increment)`. The manual lists the difference.
 - **Test:** `tla_conformance`, with the recorded answers in `instances.txt`. `differences.txt` has the cases that differ from TLC.

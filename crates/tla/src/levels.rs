@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 
 use crate::limits::grow_stack;
+use crate::resolve::is_recursive;
+use crate::rewrite::substitute_locals;
 use crate::{Builtin, Definition, Expr, ExprKind, Level, LocalId};
 
 /// Sets the level of every definition.
@@ -70,6 +72,17 @@ impl<'a> ParameterUses<'a> {
         let result = !self.has_plain_use(&callee.body, callee.parameters[index]);
         self.results.insert(key, result);
         result
+    }
+
+    /// Whether `argument` is an operator that uses one of its parameters, but only under `ENABLED`.
+    fn applies_enabled(&mut self, argument: &'a Expr) -> bool {
+        let ExprKind::Lambda(parameters, body) = &argument.kind else {
+            return false;
+        };
+        parameters.iter().any(|&parameter| {
+            body.contains_node(&|it| matches!(it.kind, ExprKind::Local(id, _) if id == parameter))
+                && !self.has_plain_use(body, parameter)
+        })
     }
 
     /// Whether `node` uses `parameter` outside `ENABLED`.
@@ -167,6 +180,17 @@ pub(crate) fn visit_levels(
         } else {
             child_level
         });
+    }
+    // The callee may pass all of its actions to an operator argument that applies `ENABLED` to them.
+    if let ExprKind::Call(id, arguments) = &expression.kind
+        && let callee = &globals[*id]
+        && level == Level::Action
+        && arguments.iter().any(|it| uses.applies_enabled(it))
+        && !is_recursive(globals, *id)
+    {
+        let mut body = substitute_locals(&callee.body, &callee.parameters, arguments);
+        let body_level = grow_stack(|| visit_levels(&mut body, globals, locals, &mut |_, _| {}));
+        level = body_level.clamp(Level::State, Level::Action);
     }
     visit(expression, &child_levels);
     match expression.kind {

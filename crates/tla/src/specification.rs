@@ -179,7 +179,10 @@ impl Specification {
     }
 
     /// Lists `instance` and then its ancestors.
-    fn list_enclosing_instances(&self, instance: Option<usize>) -> impl Iterator<Item = usize> {
+    pub(crate) fn list_enclosing_instances(
+        &self,
+        instance: Option<usize>,
+    ) -> impl Iterator<Item = usize> {
         std::iter::successors(instance, |&it| self.instances[it].parent)
     }
 

@@ -220,8 +220,7 @@ Symmetry == Permutations(Nodes)";
 }
 
 #[test]
-#[should_panic(expected = "the argument ignores the mapping")]
-fn known_issue_an_argument_from_outside_an_instance_keeps_its_mapping_under_enabled() {
+fn an_argument_from_outside_an_instance_keeps_its_mapping_under_enabled() {
     let body = "VARIABLE n\nG == INSTANCE Gate WITH count <- 0\nInit == n = 0\nNext == n' = n\nInv == G!Can(G!Increment)";
     let sandbox = create_sandbox(body, "INIT Init NEXT Next INVARIANT Inv");
     sandbox.write_file("Gate.tla", "---- MODULE Gate ----\nEXTENDS Naturals\nVARIABLE count\nIncrement == count' = count + 1\nCan(A) == ENABLED A\n====");
@@ -248,8 +247,7 @@ Next == a' = 1 /\ b' = a'
 }
 
 #[test]
-#[should_panic(expected = "expected `)`")]
-fn known_issue_a_junction_may_precede_its_arguments() {
+fn a_junction_may_precede_its_arguments() {
     create_sandbox(r"ASSUME \lor(FALSE, TRUE)", "").run_command("check Main.tla", 0);
 }
 

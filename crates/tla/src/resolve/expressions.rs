@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use super::instance_copies::prevent_capture;
 use super::references::resolve_reference;
 use super::scope::Scope;
 use super::{Resolver, instances};
@@ -74,7 +75,9 @@ fn resolve_syntax<'a>(
         SyntaxKind::Let(units, body) => {
             let definitions = resolve_let_units(resolver, scope, units)?;
             let body = resolve_expression(resolver, scope, body)?;
-            ExprKind::Let(definitions, body.into())
+            let mut expression = Expr::new(ExprKind::Let(definitions, body.into()), span);
+            prevent_capture(resolver, scope.instance, &mut expression)?;
+            return Ok(expression);
         }
         SyntaxKind::Case(arms, other) => {
             let mut resolve = |syntax| resolve_expression(resolver, scope, syntax);
@@ -127,6 +130,7 @@ fn resolve_bounds<'a>(
     for (bound, set) in bounds.iter().zip(sets) {
         let locals = (bound.names.iter()).map(|name| resolver.declare_local(scope, name, &[]));
         let locals = locals.collect::<Result<Vec<_>>>()?;
+        resolver.bound_variables.extend(&locals);
         let patterns = match bound.is_tuple {
             true => vec![Pattern::Tuple(locals)],
             false => locals.into_iter().map(Pattern::Name).collect(),

@@ -1,6 +1,7 @@
 //! Resolves names, and flattens modules and instances into one list of definitions.
 
 mod expressions;
+mod instance_copies;
 mod instances;
 mod modules;
 mod overrides;
@@ -8,7 +9,7 @@ mod references;
 mod scope;
 mod subexpressions;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use indexmap::IndexSet;
@@ -39,6 +40,8 @@ struct Origin {
     is_unassigned_constant: bool,
     /// Whether the module that defines or copies it has constants or variables.
     has_module_parameters: bool,
+    /// The `Scope::instance` of the module that defines it.
+    instance: Option<usize>,
     /// For an unnamed instance's copy of a member: that member, and the span of the module's name.
     original: Option<(DefinitionId, Span)>,
 }
@@ -54,6 +57,10 @@ pub(crate) struct Resolver<'a> {
     mapped_variable_names: IndexSet<String>,
     /// The nodes that were copied to expand `x, y \in S`.
     copied_node_count: usize,
+    /// The locals that a quantifier or another binder gives a value.
+    bound_variables: HashSet<LocalId>,
+    /// The instance numbers that `instance_copies` has added.
+    copied_instances: HashSet<usize>,
     /// The label of each labelled expression.
     labels: HashMap<Span, String>,
     /// The modules without constants and variables, by the span of their name and the instance whose
@@ -79,6 +86,8 @@ pub(crate) fn resolve_modules(
         origins: Vec::new(),
         mapped_variable_names: IndexSet::new(),
         copied_node_count: 0,
+        bound_variables: HashSet::new(),
+        copied_instances: HashSet::new(),
         labels: HashMap::new(),
         shared_modules: HashMap::new(),
         module_scopes: HashMap::new(),
@@ -143,6 +152,15 @@ impl<'a> Resolver<'a> {
         Expr::new(ExprKind::Builtin(Builtin::Unsupported, vec![feature]), span)
     }
 
+    /// Returns an error at `span` if one more definition would exceed `EXPANSION_LIMIT`.
+    fn check_definition_count(&self, span: Span) -> Result<()> {
+        if self.origins.len() >= EXPANSION_LIMIT {
+            let feature = format!("a specification with more than {EXPANSION_LIMIT} definitions");
+            return Err(Diagnostic::unsupported(span, feature));
+        }
+        Ok(())
+    }
+
     /// Adds a definition with fresh parameters. The caller sets its body.
     fn declare_definition(
         &mut self,
@@ -151,10 +169,7 @@ impl<'a> Resolver<'a> {
         signature: &[usize],
     ) -> Result<(DefinitionId, Binding<'a>)> {
         let id = self.origins.len();
-        if id >= EXPANSION_LIMIT {
-            let feature = format!("a specification with more than {EXPANSION_LIMIT} definitions");
-            return Err(Diagnostic::unsupported(name.span, feature));
-        }
+        self.check_definition_count(name.span)?;
         let mut parameters = Vec::from_iter(captures.iter().map(|(local, _)| *local));
         parameters.extend(signature.iter().map(|_| self.create_local("_")));
         self.specification.definitions.push(Definition {
@@ -172,6 +187,7 @@ impl<'a> Resolver<'a> {
             capture_count: captures.len(),
             is_unassigned_constant: false,
             has_module_parameters: false,
+            instance: None,
             original: None,
         });
         let target = Target::Definition(id, captures.clone());

@@ -208,6 +208,7 @@ impl<'a> ModuleBuilder<'a, '_> {
         let scope = &self.exports.scope;
         let (id, binding) = (self.resolver).declare_definition(name, &scope.captures, signature)?;
         self.resolver.origins[id].has_module_parameters = scope.has_parameters;
+        self.resolver.origins[id].instance = scope.instance;
         Ok((id, binding))
     }
 

@@ -4,11 +4,12 @@ use std::collections::HashMap;
 
 use super::Resolver;
 use super::expressions::resolve_expression;
+use super::instance_copies::prevent_capture;
 use super::scope::{Binding, Scope, Target};
 use super::subexpressions::{Selection, select_subexpression};
 use crate::rewrite::substitute_locals;
 use crate::syntax::ast::{Name, Segment, Syntax, SyntaxKind};
-use crate::{Definition, Diagnostic, Expr, ExprKind, LocalId, Result, Span};
+use crate::{Builtin, Definition, Diagnostic, Expr, ExprKind, LocalId, Result, Span};
 
 /// The arguments of the instances on the path to a definition, by parameter.
 type InstanceArguments = HashMap<LocalId, Expr>;
@@ -61,13 +62,18 @@ pub fn resolve_reference<'a>(
             instance_parameters.extend(parameters);
             body = *inner;
         }
+        if let ExprKind::Builtin(Builtin::Enabled, operands) = &mut body.kind {
+            operands.extend(scope.instance.map(|it| Expr::create_index(it, span)));
+        }
+        prevent_capture(resolver, scope.instance, &mut body)?;
         return Ok(Expr::new(
             ExprKind::Lambda(instance_parameters, body.into()),
             span,
         ));
     }
     let arguments = resolve_arguments(resolver, scope, &segments[index], &binding)?;
-    let expression = apply_binding(resolver, &binding, &instance_arguments, arguments, span)?;
+    let mut expression = apply_binding(resolver, &binding, &instance_arguments, arguments, span)?;
+    prevent_capture(resolver, scope.instance, &mut expression)?;
     let selectors = &segments[index + 1..];
     if selectors.is_empty() {
         return Ok(expression);

@@ -10,20 +10,29 @@ use crate::{Binder, Builtin, Result};
 /// Whether the cursor is at a bound that `separator` follows before the enclosing bracket closes.
 fn is_bound_before(cursor: &Cursor, separator: &str) -> bool {
     let pattern_length = measure_pattern(cursor);
-    if pattern_length == 0 || cursor.peek_symbol(pattern_length) != r"\in" {
-        return false;
-    }
+    pattern_length > 0
+        && cursor.peek_symbol(pattern_length) == r"\in"
+        && has_separator(cursor, pattern_length, separator)
+}
+
+/// Whether `separator` occurs at least `start` tokens ahead and before the enclosing bracket closes,
+/// outside other brackets, the bounds of quantifiers and the definitions of a `LET`.
+pub fn has_separator(cursor: &Cursor, start: usize, separator: &str) -> bool {
     let (mut depth, mut open_quantifier_count) = (0, 0);
-    for distance in pattern_length.. {
+    for distance in start.. {
         match cursor.peek_symbol(distance) {
-            "(" | "[" | "{" | "<<" => depth += 1,
-            ")" | "]" | "]_" | "}" | ">>" | ">>_" if depth > 0 => depth -= 1,
+            // A field may be named like a keyword.
+            "LET" | "IN" | "CHOOSE"
+                if cursor.peek_symbol(distance - 1) == "."
+                    || matches!(cursor.peek_symbol(distance + 1), "|->" | ":") => {}
+            "(" | "[" | "{" | "<<" | "LET" => depth += 1,
+            ")" | "]" | "]_" | "}" | ">>" | ">>_" | "IN" if depth > 0 => depth -= 1,
             ")" | "]" | "]_" | "}" | ">>" | ">>_" => break,
             "" if *cursor.peek_kind(distance) == TokenKind::End => break,
             _ if depth > 0 => {}
             r"\A" | r"\E" | "CHOOSE" => open_quantifier_count += 1,
             ":" if open_quantifier_count > 0 => open_quantifier_count -= 1,
-            symbol if symbol == separator => return true,
+            symbol if symbol == separator && open_quantifier_count == 0 => return true,
             _ => {}
         }
     }

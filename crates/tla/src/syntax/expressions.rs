@@ -2,7 +2,7 @@
 
 use super::Cursor;
 use super::ast::{Name, Segment, Syntax, SyntaxKind};
-use super::brackets::{parse_braces, parse_square_brackets, parse_tuple};
+use super::brackets::{has_separator, parse_braces, parse_square_brackets, parse_tuple};
 use super::keywords::parse_keyword_expression;
 use super::lexer::{Token, TokenKind};
 use super::operators::{Fixity, Operator, is_operator, is_postfix};
@@ -130,8 +130,8 @@ fn parse_primary(cursor: &mut Cursor) -> Result<Syntax> {
     let start = cursor.get_span();
     let kind = match cursor.peek_kind(0) {
         TokenKind::Identifier(_) => parse_reference_or_label(cursor)?,
-        TokenKind::Symbol(r"/\") => parse_bulleted_list(cursor, Builtin::And)?,
-        TokenKind::Symbol(r"\/") => parse_bulleted_list(cursor, Builtin::Or)?,
+        TokenKind::Symbol(r"/\") => parse_junction(cursor, Builtin::And)?,
+        TokenKind::Symbol(r"\/") => parse_junction(cursor, Builtin::Or)?,
         TokenKind::Symbol("@") => create_reference(cursor.take_name("@"), Vec::new()),
         TokenKind::Symbol("(") => {
             cursor.advance();
@@ -159,6 +159,23 @@ fn parse_primary(cursor: &mut Cursor) -> Result<Syntax> {
         TokenKind::String(text) => SyntaxKind::String(cursor.take_name(text).text),
     };
     Ok(finish_syntax(cursor, start, kind))
+}
+
+/// Parses `\land(a, b)`, `\lor(a, b)` or a bulleted list.
+fn parse_junction(cursor: &mut Cursor, builtin: Builtin) -> Result<SyntaxKind> {
+    let is_application = cursor.get_token(0).is_junction_word
+        && cursor.peek_symbol(1) == "("
+        && has_separator(cursor, 2, ",");
+    if !is_application {
+        return parse_bulleted_list(cursor, builtin);
+    }
+    let span = cursor.advance();
+    let operands = parse_arguments(cursor)?;
+    if operands.len() != 2 {
+        let message = format!("this operator takes 2 arguments, not {}", operands.len());
+        return Err(Diagnostic::invalid(span, message));
+    }
+    Ok(SyntaxKind::Builtin(builtin, operands))
 }
 
 fn parse_bulleted_list(cursor: &mut Cursor, builtin: Builtin) -> Result<SyntaxKind> {

@@ -90,6 +90,12 @@ impl Problem {
         failure.map(ViolationKind::StepFailed) == Some(kind)
     }
 
+    /// Whether the firings from the level of a violation are not counted. Those that overflow the
+    /// layout are unknown, so their count would depend on it.
+    pub(crate) fn omits_last_firings(&self) -> bool {
+        self.model.get_description().overflow_failure.is_some()
+    }
+
     /// Whether a search on sets is possible, as far as that is known without translating the model.
     pub(crate) fn may_use_sets(&self) -> bool {
         !matches!(self.reduction, Reduction::Stubborn(_))

@@ -53,8 +53,7 @@ fn the_counts_and_the_counterexample_do_not_depend_on_the_encoding() {
 
 /// In the violating states, `Sell` gives `stock` a value outside the layout of sets.
 #[test]
-#[should_panic(expected = "the transitions of a violation depend on the space")]
-fn known_issue_a_violation_counts_the_steps_that_overflow_the_layout() {
+fn the_firings_of_a_violation_do_not_depend_on_the_layout() {
     let module = r"---- MODULE Late ----
 EXTENDS Integers
 VARIABLES stock, credit
@@ -68,9 +67,26 @@ NoDebt == stock >= 0
         .map(|space| run_searches(module, "INVARIANT NoDebt", Some(space)));
     assert!(flat.violation.is_some() && sets.violation.is_some());
     assert_eq!((flat.states, sets.states), (10_302, 10_302));
-    assert_eq!(flat.transitions, Some(20_502));
+    // `Sell` fires in all 101 * 101 initial states, and `Spend` in 101 * 100.
+    assert_eq!(flat.transitions, Some(20_301));
     assert_eq!(
         sets.transitions, flat.transitions,
         "the transitions of a violation depend on the space"
     );
+    assert_eq!(sets.rule_coverage, flat.rule_coverage);
+}
+
+#[test]
+fn a_violation_counts_the_firings_of_all_earlier_levels() {
+    let module = r"---- MODULE Late ----
+EXTENDS Integers
+VARIABLES count, copy
+Init == count = 0 /\ copy = 0
+Next == (count' = (count + 1) % 50 \/ count' = 0) /\ copy' = count'
+IsSmall == count < 40
+====";
+    for space in [Space::Flat, Space::Sets] {
+        let result = run_searches(module, "INVARIANT IsSmall", Some(space));
+        assert_eq!((result.states, result.transitions), (41, Some(80)));
+    }
 }

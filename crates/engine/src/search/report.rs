@@ -16,6 +16,7 @@ use super::numbering::RankReport;
 use super::placement::{Capacity, Piece};
 use super::planning::{PlanReport, PlanningSchedule};
 use super::shard_map::Assignment;
+use super::weight::Weight;
 use crate::error::Interruption;
 use crate::{EngineError, Tally, ViolationKind};
 
@@ -225,6 +226,8 @@ pub struct LevelReport {
     /// single shard has more than one.
     pub levels: Vec<(Level, Tally)>,
     pub findings: Findings,
+    /// The firings from all `levels` but the last, if `Problem::omits_last_firings`.
+    pub earlier_rule_weights: Vec<Weight>,
     pub weight_divisor: u128,
     pub load: Load,
     pub stolen_chunk_count: u64,
@@ -239,6 +242,7 @@ impl Merge for LevelReport {
             level.1 += expanded;
         }
         self.findings.drain_from(&mut other.findings);
+        (self.earlier_rule_weights).append(&mut other.earlier_rule_weights);
         self.weight_divisor = self.weight_divisor.max(other.weight_divisor);
         self.load.merge(other.load);
         self.stolen_chunk_count += other.stolen_chunk_count;

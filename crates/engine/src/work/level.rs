@@ -406,5 +406,8 @@ pub fn explore_narrow_levels<S: StateSpace>(
             report.findings.drain_from(&mut state.findings);
             return Ok(report);
         }
+        if problem.omits_last_firings() {
+            (report.earlier_rule_weights).clone_from(&state.findings.statistics.rule_weights);
+        }
     }
 }

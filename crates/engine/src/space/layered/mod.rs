@@ -95,9 +95,11 @@ impl LayeredSpace {
             .map(split_entry)
     }
 
-    /// Rules and covers are counted once, on the final sets, unless a level stays unexpanded.
+    /// Rules and covers are counted once, on the final sets, unless the last level may have no firings.
     fn counts_in_audit(&self) -> bool {
-        self.compiled.problem.max_depth.is_none()
+        let problem = &self.compiled.problem;
+        problem.max_depth.is_none()
+            && !(self.order == SearchOrder::Levels && problem.omits_last_firings())
     }
 
     fn compute_findings(

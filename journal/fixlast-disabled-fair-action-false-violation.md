@@ -10,4 +10,4 @@ Case `fixlast-disabled-fair-action-false-violation`, found by an independent, mo
 
 **Test.** `tla_results::a_fair_action_that_is_never_enabled_has_no_type_error`.
 
-**Cost.** The earlier bug is open again.
+**Cost.** The earlier bug needed another fix.

@@ -8,8 +8,7 @@ kind elsewhere.
 **Cause.** Once any dictionary of a thread had mixed kinds, the fair actions were evaluated on the steps of every state with a
 pruned successor.
 
-**Fix.** The pruned successors are compared like the others, so the decision depends on the state alone. One difference from TLC
-remains: `x' = e` in a fair action whose later guard is false is not compared with the other steps.
+**Fix.** The pruned successors are compared like the others, so the decision depends on the state alone.
 
 **Test.** `regressions::an_error_in_a_fair_action_does_not_depend_on_earlier_states`.
 

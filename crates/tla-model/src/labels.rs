@@ -8,6 +8,7 @@ use fleetcheck_model::{FailureId, Transition};
 use crate::fault::Fallible;
 use crate::layout::Halt;
 use crate::memo::UpdateCache;
+use crate::mixed_kinds::KindChecker;
 use crate::tables::{Batch, TableContext, TaskKind, TaskTables};
 use crate::tasks::{TaskRunner, Tasks};
 
@@ -107,9 +108,16 @@ impl StepLabeler {
         context: &mut TableContext,
         (sources, successors): (Batch, Batch),
         transitions: &[Transition],
+        kind_checker: &mut KindChecker,
         labels: &mut [u64],
     ) -> Result<Vec<(usize, FailureId)>, Halt> {
         self.generate_steps(context, sources)?;
+        // A step that differs from the generated ones may then be incomparable with them.
+        if !self.transitions.is_empty()
+            && kind_checker.has_mixed_kinds(&context.runner.evaluator.reader.inputs.codec)
+        {
+            (self.transitions.iter()).for_each(|it| self.has_failed[it.source as usize] = true);
+        }
         let (tasks, length) = (
             context.runner.tasks.clone(),
             self.is_generated.len().div_ceil(64),

@@ -2,6 +2,7 @@
 //!
 //! TLC evaluates `<<A>>_v` on every step, whereas the search only runs `A` from every state. That
 //! finds every error but one: `x' = e` in `A`, on a step that gives `x` a value of another kind than `e`.
+//! The successors of `A` show that kind. For a branch without one, see `TemporalChecks::step_checks`.
 
 use std::hash::{BuildHasher, Hash};
 

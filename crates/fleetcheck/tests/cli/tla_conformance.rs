@@ -107,3 +107,8 @@ fn nested_definitions_in_temporal_formulas_have_the_same_meaning_as_in_tlc() {
 fn subexpressions_and_lazy_values_are_those_of_tlc() {
     check_cases("values.txt");
 }
+
+#[test]
+fn fair_actions_fail_on_the_same_steps_as_in_tlc() {
+    check_cases("fairness.txt");
+}

@@ -127,7 +127,13 @@ pub(crate) fn check_step<'a, I: Interpreter>(
             (Form::Temporal(formula), _) => {
                 let fairness = interpreter.get_fairness().iter();
                 let fairness = fairness.filter(|_| first_temporal_index == Some(index));
-                let fairness = fairness.flat_map(|it| [(it.enabled, false), (it.taken, true)]);
+                let fairness = fairness.flat_map(|it| {
+                    // A weakly fair action cannot fail where it is disabled.
+                    let is_evaluated = it.is_strong
+                        || previous.is_some_and(|from| evaluate(it.enabled, from) != Ok(false));
+                    std::iter::once((it.enabled, false))
+                        .chain(is_evaluated.then_some((it.taken, true)))
+                });
                 let mut conditions = formula.list_conditions().into_iter().chain(fairness);
                 conditions.try_fold(true, |_, (condition, is_step)| match previous {
                     _ if !is_step => find_failure(condition),

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use super::Compiler;
 use super::environment::{Binding, Context, Entries, Environment, Operator};
 use super::nodes::{create_builtin, create_node};
-use super::operators::find_recursive_bounds;
+use super::operators::{compile_domain, find_recursive_bounds};
 use super::subscripts::{create_changed, create_unchanged};
 use crate::code::{Code, NodeKind};
 
@@ -141,10 +141,10 @@ pub(super) fn compile_action_builtin<'a>(
         }
         // The items of a recursive function may use its domain.
         Domain if let Some((bounds, inner)) = recursive_bounds => {
-            let sets = bounds
-                .iter()
-                .map(|it| compiler.compile_expression(&it.set, &inner, context));
-            let mut sets: Vec<_> = sets.try_collect()?;
+            let mut sets: Vec<_> = compile_domain(compiler, bounds, |compiler| {
+                let sets = bounds.iter().map(|it| &it.set);
+                (sets.map(|set| compiler.compile_expression(set, &inner, context))).try_collect()
+            })?;
             match sets.len() {
                 1 => sets.remove(0),
                 count => create_node(NodeKind::Product(compiler.store.get_index_set(count), sets)),

@@ -63,6 +63,13 @@ impl<'a> Operator<'a> {
         }
     }
 
+    /// Returns the environment of the body, in which `arguments` are passed by name.
+    pub fn bind_arguments(&self, arguments: impl Iterator<Item = Self>) -> Environment<'a> {
+        let arguments = arguments.map(|argument| Binding::Operator(argument, None));
+        let bindings = self.parameters.iter().copied().zip(arguments).collect();
+        self.environment.add_scope(Entries::Bindings(bindings))
+    }
+
     /// Returns an equivalent lambda that is the same at every level of a recursion, if possible.
     pub fn normalize_lambda(mut self) -> Self {
         let is_parameter = |(argument, parameter): (&Expr, &LocalId)| matches!(&argument.kind, ExprKind::Local(local, _) if local == parameter);

@@ -2,7 +2,9 @@
 
 use std::cell::RefCell;
 
-use fleetcheck_tla::{Binder, Bound, DefinitionId, Diagnostic, Expr, ExprKind, Level, Result};
+use fleetcheck_tla::{
+    Binder, Bound, Builtin, DefinitionId, Diagnostic, Expr, ExprKind, Level, Result,
+};
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -11,6 +13,7 @@ use super::environment::{Binding, Context, DeferredExpressions, Entries, Environ
 use super::nodes::{create_cached, create_constant, create_node, finish_node, may_be_infinite};
 use super::usages::Usage;
 use crate::code::{Code, Facts, Function, NodeKind, Register};
+use crate::fault::grow_stack;
 use crate::value::Value;
 
 /// Recursive operators whose compilation may be in progress at once.
@@ -26,7 +29,7 @@ const PRIMING_INLINING_BUDGET: usize = 1_000_000;
 /// arguments has primes and is passed by name.
 type Signature = (Vec<(usize, usize)>, Vec<ArgumentKind>, Context);
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct ArgumentKind {
     has_primes: bool,
     is_passed_by_name: bool,
@@ -41,6 +44,27 @@ pub struct OperatorTable<'a> {
     specializations: Vec<(Facts, Vec<Operator<'a>>)>,
     depth: usize,
     large_definitions: FxHashSet<DefinitionId>,
+    /// The bounds of the recursive functions whose domains are being compiled.
+    active_bounds: Vec<&'a [Bound]>,
+}
+
+impl OperatorTable<'_> {
+    fn is_compiling_domain(&self, bounds: &[Bound]) -> bool {
+        (self.active_bounds.iter()).any(|&it| std::ptr::eq(it, bounds))
+    }
+}
+
+/// Runs `compile` on the `bounds` of a recursive function. A reference to the function within them
+/// becomes a call, because it cannot be inlined.
+pub(super) fn compile_domain<'a, T>(
+    compiler: &mut Compiler<'a>,
+    bounds: &'a [Bound],
+    compile: impl FnOnce(&mut Compiler<'a>) -> T,
+) -> T {
+    compiler.operators.active_bounds.push(bounds);
+    let result = compile(compiler);
+    compiler.operators.active_bounds.pop();
+    result
 }
 
 pub(super) fn compile_reference<'a>(
@@ -97,9 +121,7 @@ pub(super) fn compile_reference<'a>(
             .map_or(&*definitions, |scope| &scope.deferred);
         compile_deferred(compiler, &operator, deferred, context)?
     } else {
-        let arguments = arguments.map(|argument| Binding::Operator(argument, None));
-        let bindings = operator.parameters.iter().copied().zip(arguments).collect();
-        let inner = operator.environment.add_scope(Entries::Bindings(bindings));
+        let inner = operator.bind_arguments(arguments);
         let code = compiler.compile_scope(operator.body, &inner, context)?;
         if let ExprKind::Call(definition, _) = expression.kind
             && compiler.node_count - first_count > LARGE_OPERATOR_SIZE
@@ -149,7 +171,8 @@ pub(super) fn find_recursive_bounds<'a>(
             find_recursive_bounds(compiler, operator.body, &operator.environment)
         }
         ExprKind::Binder(Binder::Function, bounds, _)
-            if compiler.specification.is_function_definition(operator.body) =>
+            if compiler.specification.is_function_definition(operator.body)
+                && !compiler.operators.is_compiling_domain(bounds) =>
         {
             Some((bounds, operator.environment))
         }
@@ -179,6 +202,7 @@ fn is_call_preferred<'a>(
         || arguments
             .iter()
             .any(|argument| matches!(argument.kind, ExprKind::Lambda(..)))
+        || expands_to_variable(compiler, expression, environment)
     {
         return Ok(false);
     }
@@ -186,6 +210,43 @@ fn is_call_preferred<'a>(
     Ok(arguments.iter().all(|argument| {
         !may_be_infinite(argument) && (context.is_primed || !argument.facts.has_primes)
     }))
+}
+
+/// Whether `expression` is a variable or a tuple with one after inlining. A prime or `UNCHANGED` may
+/// assign that variable, which is impossible through a call.
+fn expands_to_variable<'a>(
+    compiler: &Compiler<'a>,
+    expression: &'a Expr,
+    environment: &Environment<'a>,
+) -> bool {
+    let test_part = |part, inner: &_| grow_stack(|| expands_to_variable(compiler, part, inner));
+    let (operator, arguments) = match &expression.kind {
+        ExprKind::Variable(_) | ExprKind::Builtin(Builtin::MappedVariable, _) => return true,
+        ExprKind::Builtin(Builtin::Prime | Builtin::Tuple, operands) => {
+            return operands.iter().any(|it| test_part(it, environment));
+        }
+        ExprKind::Let(definitions, body) => {
+            return test_part(
+                body,
+                &environment.add_scope(Entries::Definitions(definitions)),
+            );
+        }
+        ExprKind::Call(id, arguments) => {
+            let definition = &compiler.specification.definitions[*id];
+            (
+                Operator::from_definition(definition, Environment::default()),
+                arguments,
+            )
+        }
+        ExprKind::Local(local, arguments)
+            if let Binding::Operator(operator, _) = environment.find_binding(*local) =>
+        {
+            (operator, arguments)
+        }
+        _ => return false,
+    };
+    let arguments = (arguments.iter()).map(|it| Operator::from_argument(it, environment));
+    !operator.is_recursive && test_part(operator.body, &operator.bind_arguments(arguments))
 }
 
 /// Whether `code` may be an action. Other values with primes keep their form.
@@ -233,11 +294,12 @@ fn compile_call<'a>(
     let first_register = compiler.routines.register_count;
     if let (ExprKind::Binder(Binder::Function, bounds, body), []) =
         (&operator.body.kind, operator.parameters)
+        && !compiler.operators.is_compiling_domain(bounds)
     {
         let (function, facts) = specialize_function(
             compiler,
             vec![operator.clone()],
-            Vec::new(),
+            vec![ArgumentKind::default(); bounds.len()],
             context,
             |compiler| {
                 let registers = bounds.iter().map(|_| compiler.add_register()).collect_vec();
@@ -249,7 +311,9 @@ fn compile_call<'a>(
                 }))
             },
         )?;
-        let (bounds, _) = compiler.compile_bounds(bounds, &operator.environment, context)?;
+        let (bounds, _) = compile_domain(compiler, bounds, |compiler| {
+            compiler.compile_bounds(bounds, &operator.environment, context)
+        })?;
         let keys = bounds
             .iter()
             .map(|bound| create_node(NodeKind::Local(bound.0)));

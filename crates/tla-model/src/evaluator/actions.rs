@@ -105,11 +105,19 @@ pub(super) fn test_enabled(evaluator: &mut Evaluator, action: &Node) -> Fallible
     })
 }
 
-/// Evaluates `operands[0] \cdot operands[1]` on the given step, which must assign every variable.
+/// Evaluates `operands[0] \cdot operands[1]` on the given step. Fails if it would assign a variable.
 pub(super) fn test_composition(evaluator: &mut Evaluator, operands: &[Code]) -> Fallible<bool> {
-    require(!evaluator.primed[..evaluator.routines.variable_count].contains(&Value::NONE))?;
-    test_reachability(evaluator, evaluator.primed.clone(), |evaluator, rest| {
-        run_composition(evaluator, operands, rest)
+    let target = evaluator.primed.clone();
+    test_reachability(evaluator, target.clone(), |evaluator, rest| {
+        let resume = |evaluator: &mut Evaluator| {
+            require(evaluator.primed == target)?;
+            resume_action(evaluator, rest)
+        };
+        run_composition(
+            evaluator,
+            operands,
+            &rest.replace_work(Work::Finish(&resume)),
+        )
     })
 }
 
@@ -126,13 +134,9 @@ fn run_composition(
         result
     };
     let run_second = |evaluator: &mut Evaluator| {
-        // As in TLC, a variable that the first operand does not assign keeps its value.
+        // As in TLC, a variable that the first operand does not assign has no value in the second.
         let assigned = std::mem::replace(&mut evaluator.primed, target.clone());
-        for (variable, &value) in evaluator.variables.iter_mut().zip(&assigned) {
-            if value != Value::NONE {
-                *variable = value;
-            }
-        }
+        (evaluator.variables).copy_from_slice(&assigned[..source.len()]);
         let result = run_action(
             evaluator,
             &operands[1],
@@ -204,7 +208,8 @@ fn keep_variables(
         return resume_action(evaluator, rest);
     };
     let (old, new) = (evaluator.variables[variable], evaluator.primed[variable]);
-    require(old != Value::NONE)?;
+    // A variable without a value in the intermediate state of `\cdot` stays unassigned.
+    require(old != Value::NONE || new == Value::NONE)?;
     if new == Value::NONE {
         evaluator.primed[variable] = old;
     } else if !crate::lazy::test_equality(&mut evaluator.reader, new, old)? {

@@ -4,10 +4,11 @@
 use std::sync::Arc;
 
 use fleetcheck_model::{Fairness, FairnessKind, Instance, QueryKind};
-use fleetcheck_tla::{Binder, Builtin, ExprKind, Result};
+use fleetcheck_tla::{Binder, Builtin, ExprKind, Result, Specification};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
+use super::late_guards::find_guarded_part;
 use super::signature::SignatureWriter;
 use super::{TemporalChecks, add_predicate};
 use crate::code::{Code, Node, NodeKind};
@@ -55,17 +56,38 @@ fn add_comparison(action: &Code, variables: &[usize]) -> Code {
             NodeKind::Scope(registers.clone(), add_comparison(body, variables))
         }
         _ => {
-            let outcomes = [
-                create_node(NodeKind::Changed(variables.to_vec())),
-                create_constant(Value::from_boolean(true)),
-            ];
-            return create_builtin(
-                Builtin::And,
-                [action.clone(), create_builtin(Builtin::Or, outcomes)],
-            );
+            let comparison = discard_result(create_node(NodeKind::Changed(variables.to_vec())));
+            return create_builtin(Builtin::And, [action.clone(), comparison]);
         }
     };
     Arc::new(Node { kind, ..**action })
+}
+
+fn negate_condition(condition: Code) -> Code {
+    create_builtin(Builtin::Not, [condition])
+}
+
+fn create_attempt(condition: Code) -> Code {
+    create_node(NodeKind::Attempt(condition))
+}
+
+/// Returns a condition that holds unless the evaluation of `condition` fails.
+fn discard_result(condition: Code) -> Code {
+    create_builtin(Builtin::Or, [condition, create_constant(Value::TRUE)])
+}
+
+/// Returns `taken` in a form that cannot fail unless `enabled` holds, which it evaluates only then.
+fn suppress_disabled_errors(taken: Code, enabled: Code) -> Code {
+    let is_false = create_attempt(negate_condition(taken.clone()));
+    let outcomes = [
+        create_attempt(taken.clone()),
+        create_builtin(Builtin::And, [enabled, taken]),
+    ];
+    let conjuncts = [
+        negate_condition(is_false),
+        create_builtin(Builtin::Or, outcomes),
+    ];
+    create_builtin(Builtin::And, conjuncts)
 }
 
 impl FairAction {
@@ -80,18 +102,55 @@ impl FairAction {
         };
         let variables = list_variables(&compiler.compile_formula(&operands[1])?);
         let variable_count = compiler.routines.variable_count;
+        let action = compiler.compile_formula(&operands[0])?;
+        let enabled = compiler.compile_formula(&fairness.enabled)?;
+        let taken = compiler.compile_formula(&fairness.action)?;
         Ok(Self {
             name: fairness.name.clone(),
             kind: match fairness.is_strong {
                 true => FairnessKind::Strong,
                 false => FairnessKind::Weak,
             },
-            action: compiler.compile_formula(&operands[0])?,
+            action,
             variables: variables.filter(|list| list.iter().unique().count() == variable_count),
             is_instantiated: enabled_operands.len() > 1,
-            enabled: compiler.compile_formula(&fairness.enabled)?,
-            taken: compiler.compile_formula(&fairness.action)?,
+            // TLC evaluates a weakly fair action only where it is enabled.
+            taken: match fairness.is_strong {
+                true => taken,
+                false => suppress_disabled_errors(taken, enabled.clone()),
+            },
+            enabled,
         })
+    }
+
+    /// Returns an action property that fails on the steps within the constraints on which a disjunct with
+    /// a [late guard](super::late_guards) makes `taken` fail, and holds on all others.
+    pub fn compile_step_check<'a>(
+        &self,
+        compiler: &mut Compiler<'a>,
+        specification: &'a Specification,
+    ) -> Result<Option<Code>> {
+        // With another subscript, `taken` is evaluated on every step.
+        let (Some(variables), Some(part)) = (&self.variables, find_guarded_part(&self.action))
+        else {
+            return Ok(None);
+        };
+        let mut disjuncts = vec![
+            create_attempt(discard_result(part)),
+            create_attempt(create_node(NodeKind::Unchanged(variables.clone()))),
+        ];
+        for constraint in &specification.constraints {
+            disjuncts.push(negate_condition(
+                compiler.compile_primed_formula(&constraint.formula)?,
+            ));
+        }
+        for constraint in &specification.action_constraints {
+            disjuncts.push(negate_condition(
+                compiler.compile_formula(&constraint.formula)?,
+            ));
+        }
+        disjuncts.push(discard_result(self.taken.clone()));
+        Ok(Some(create_builtin(Builtin::Or, disjuncts)))
     }
 }
 

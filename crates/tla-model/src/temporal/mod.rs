@@ -1,6 +1,7 @@
 //! Turns the negation of each temporal property into searches for a fair cycle.
 
 mod fairness;
+mod late_guards;
 mod normal_form;
 mod pattern;
 mod signature;
@@ -26,6 +27,8 @@ pub struct TemporalChecks {
     pub step_generators: Vec<(Closure, usize)>,
     /// Each `<<A>>_v` of a fairness condition whose steps come from rules or generators.
     pub unevaluated_actions: Vec<Code>,
+    /// Action properties that find the other errors of `unevaluated_actions`. They are never false.
+    pub step_checks: Vec<Code>,
     pub fairness: Vec<Fairness>,
     /// `Instance::declaration` indexes `Specification::temporal_properties`.
     pub queries: Vec<CycleQuery>,
@@ -143,5 +146,12 @@ pub fn compile_temporal_checks<'a>(
         .iter()
         .map(|it| FairAction::compile(compiler, it));
     checks.fair_actions = actions.try_collect()?;
+    for action in &checks.fair_actions {
+        (checks.step_checks).extend(action.compile_step_check(compiler, specification)?);
+    }
+    tracing::debug!(
+        step_check_count = checks.step_checks.len(),
+        "compiled the fairness conditions"
+    );
     Ok(checks)
 }

@@ -361,10 +361,9 @@ fn a_view_of_all_variables_fails_only_in_kept_states() {
     }
 }
 
-/// A known issue: TLC compares `x'` with `TRUE` on the step of the other action, and fails.
+/// TLC compares `x'` with `TRUE` on the step of the other action, and fails.
 #[test]
-#[should_panic(expected = "the type error is not reported")]
-fn known_issue_a_disabled_fair_action_is_compared_with_other_steps() {
+fn a_disabled_fair_action_is_compared_with_other_steps() {
     let lowered = lower_definitions(
         r"VARIABLE x
         Reset == x' = TRUE /\ x > 9
@@ -386,4 +385,21 @@ fn known_issue_a_disabled_fair_action_is_compared_with_other_steps() {
         !expansion.failures.is_empty(),
         "the type error is not reported"
     );
+}
+
+#[test]
+fn an_operator_of_a_large_specification_assigns_the_variable_that_it_denotes() {
+    let mut definitions = "VARIABLES x, y\nLevel0(k) == k + 1\n".to_owned();
+    for level in 0..10 {
+        let next_level = level + 1;
+        definitions += &format!(
+            "Level{next_level}(k) ==
+                IF k = 0 THEN Level{level}(k + 1) ELSE IF k = 1 THEN Level{level}(k + 2) ELSE Level{level}(k - 1)\n"
+        );
+    }
+    definitions += r"Wrap(variable) == <<variable, Level5(0)>>
+        Init == x = 0 /\ y = 0
+        Next == \/ Level10(x) >= 0 /\ x' = 1 /\ UNCHANGED Wrap(y)
+                \/ y' = 1 /\ UNCHANGED Wrap(x)";
+    compare_definitions(&definitions, "");
 }

@@ -3,7 +3,7 @@
 use super::actions::{complete_state, solve_formula};
 use super::environment::{Context, Referent, StateView, search_local};
 use super::evaluator::Environment;
-use crate::{Builtin, Diagnostic, Expr, ExprKind, Level, Result, State};
+use crate::{Builtin, Diagnostic, Expr, ExprKind, Level, Result};
 
 /// `operands` are those of `Builtin::Enabled`.
 pub fn is_enabled(operands: &[Expr], environment: Environment) -> Result<bool> {
@@ -34,13 +34,26 @@ pub fn is_step_possible(action: &Expr, environment: Environment) -> Result<bool>
     }
     let primed = environment.context.prime();
     let variables = 0..environment.evaluator.specification.variables.len();
-    let next = variables.map(|it| environment.with_context(&primed).read_variable(it));
-    let next = next.collect::<Result<State>>()?;
-    let context = (environment.evaluator)
-        .create_context(environment.context.current, StateView::Complete(&next));
-    solve_formula(action, environment.with_context(&context), &mut |_| {
-        Ok(true)
-    })
+    let Context { current, next, .. } = *environment.context;
+    let mut unassigned = Vec::new();
+    for variable in variables {
+        match environment.with_context(&primed).read_variable(variable) {
+            Err(error) if next.is_unassigned(variable) => unassigned.push((variable, error)),
+            result => _ = result?,
+        }
+    }
+    let context = environment.evaluator.create_context(current, next);
+    solve_formula(
+        action,
+        environment.with_context(&context),
+        &mut |solved| match unassigned
+            .iter()
+            .find(|it| !solved.next.is_unassigned(it.0))
+        {
+            Some((_, error)) => Err(error.clone()),
+            None => Ok(true),
+        },
+    )
 }
 
 /// Whether `expression` has a prime. Returns true where that is not known.

@@ -23,6 +23,8 @@ use crate::{
 
 /// A thread's buffers and its pages in the allocator take about a third of this.
 const MIN_THREAD_BYTES: u64 = 12 << 20;
+/// The expanders of all threads may start with this share of the memory.
+const EXPANDER_DIVISOR: u64 = 3;
 
 /// The [`Participant`] that searches a [`Problem`].
 pub struct Engine {
@@ -44,7 +46,14 @@ impl Engine {
         #[cfg(feature = "planted-faults")]
         let problem = crate::breakpoint::apply_fixed_plan(problem);
         if resources.memory_lease.is_some() {
-            let max_thread_count = (resources.memory_limit / MIN_THREAD_BYTES) as usize;
+            let description = problem.model.get_description();
+            // The liveness check gives each thread a second expander.
+            let has_liveness =
+                !(description.liveness.is_empty() && description.cycle_queries.is_empty());
+            let expander_bytes =
+                (problem.model.count_expander_bytes() as u64) << u32::from(has_liveness);
+            let thread_bytes = MIN_THREAD_BYTES.max(EXPANDER_DIVISOR * expander_bytes);
+            let max_thread_count = (resources.memory_limit / thread_bytes) as usize;
             resources.thread_count = resources.thread_count.min(max_thread_count);
         }
         resources.thread_count = resources.thread_count.max(1);

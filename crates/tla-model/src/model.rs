@@ -79,6 +79,10 @@ impl Model for TlaModel {
         )))
     }
 
+    fn count_expander_bytes(&self) -> usize {
+        2 * self.template.count_bytes()
+    }
+
     fn list_slow_paths(&self) -> Vec<String> {
         self.template.runner.tasks.profile.list_slow_paths()
     }

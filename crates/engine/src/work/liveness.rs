@@ -245,6 +245,10 @@ impl<S: StateSpace> Host<<S::Nodes as NodeSpace>::Set> for EngineHost<'_, S> {
         has_room
     }
 
+    fn get_free_bytes(&self) -> usize {
+        self.destinations.budget.get_free_bytes() as usize
+    }
+
     fn release_memory(&self, byte_count: usize) {
         let memory = &mut *self.storage.memory.lock();
         memory.set_bytes(memory.get_bytes() - byte_count);

@@ -216,3 +216,41 @@ Overflows == <>(now = 501)
     });
     assert!(schedules.iter().all(|schedule| *schedule == schedules[0]));
 }
+
+#[test]
+fn a_deep_fairness_check_ends_although_its_graph_is_spilled() {
+    let sandbox = Sandbox::new("");
+    let module = r"---- MODULE Ticks ----
+EXTENDS Naturals
+VARIABLES count, phase
+vars == <<count, phase>>
+Tick == phase = 0 /\ count < 300000 /\ count' = count + 1 /\ phase' = phase
+Toggle == phase' = 1 - phase /\ count' = count
+Spec == count = 0 /\ phase = 0 /\ [][Tick \/ Toggle]_vars /\ SF_vars(Tick) /\ WF_vars(Toggle)
+Ends == <>(count = 300000)
+====";
+    sandbox.write_file("Ticks.tla", module);
+    sandbox.write_file("Ticks.cfg", "SPECIFICATION Spec PROPERTY Ends");
+    // One turn per value of `count` would visit 10^11 states.
+    let options = "--space flat --threads 2 --memory-limit 64MiB --deadline 200s";
+    sandbox.run_command(&format!("check Ticks.tla {options}"), 0);
+}
+
+#[test]
+fn many_threads_fit_the_memory_that_suffices_for_few() {
+    let sandbox = Sandbox::new("");
+    let module = r"---- MODULE Ring ----
+EXTENDS Naturals
+VARIABLE values
+Copy(index) == values' = [values EXCEPT ![index] = values[index - 1]]
+Next == \E index \in 2..6 : Copy(index)
+Spec == values \in [1..6 -> 1..6] /\ [][Next]_values /\ WF_values(Next)
+Agrees == <>[](\A index \in 2..6 : values[index] = values[1])
+====";
+    sandbox.write_file("Ring.tla", module);
+    sandbox.write_file("Ring.cfg", "SPECIFICATION Spec PROPERTY Agrees");
+    for thread_count in [1, 32] {
+        let options = format!("--space flat --threads {thread_count} --memory-limit 160MiB");
+        sandbox.run_command(&format!("check Ring.tla {options}"), 0);
+    }
+}

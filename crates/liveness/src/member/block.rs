@@ -52,9 +52,16 @@ pub struct Block {
     pub edges: OnceLock<Record<u32>>,
 }
 
+impl Block {
+    pub fn is_resident(&self) -> bool {
+        self.cores.get_resident().is_some()
+            && self.edges.get().and_then(Record::get_resident).is_some()
+    }
+}
+
 /// Returns the edges of the node at `offset` of a block whose edges are `words`.
 #[inline]
-pub fn select_edges(words: &[u32], offset: usize) -> &[[u32; 2]] {
+fn select_edges(words: &[u32], offset: usize) -> &[[u32; 2]] {
     match words.get(offset..offset + 2) {
         Some(&[start, end]) => words[start as usize..end as usize].as_chunks().0,
         _ => &[],
@@ -108,16 +115,25 @@ impl<'a, S: NodeSpace> BlockView<'a, S> {
     }
 
     #[inline]
+    pub fn get_edge_words(&self) -> Result<&[u32]> {
+        if let Some(words) = self.edges.get() {
+            return Ok(words);
+        }
+        let record = self.block.edges.get().expect("the graph is linked");
+        let words = record.load(self.round.host)?;
+        Ok(self.edges.get_or_init(|| words))
+    }
+
+    #[inline]
+    pub fn get_edges(&self, node: u32) -> Result<&[[u32; 2]]> {
+        Ok(select_edges(
+            self.get_edge_words()?,
+            (node - self.first_node) as usize,
+        ))
+    }
+
+    #[inline]
     pub fn iterate_edges(&self, node: u32) -> Result<impl Iterator<Item = Edge> + Clone> {
-        let words = match self.edges.get() {
-            Some(words) => words,
-            None => {
-                let record = self.block.edges.get().expect("the graph is linked");
-                let words = record.load(self.round.host)?;
-                self.edges.get_or_init(|| words)
-            }
-        };
-        let edges = select_edges(words, (node - self.first_node) as usize);
-        Ok(edges.iter().copied().map(Edge))
+        Ok(self.get_edges(node)?.iter().copied().map(Edge))
     }
 }

@@ -10,7 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use fleetcheck_model::{FairnessKind, Obligation, StateCondition};
 
 use super::Round;
-use super::block::{Edge, select_edges};
+use super::block::Edge;
+use super::budget::AttemptLimits;
 use super::obligations::ObligationTable;
 use super::threads::Threads;
 use crate::operation::{Register, Steps};
@@ -22,14 +23,15 @@ const UNVISITED: u32 = 0;
 const REMOVED: u32 = u32::MAX;
 /// Is added to the id of the set of obligations that a surviving node can meet.
 const SURVIVED: u32 = 1 << 31;
+const MAX_CACHE_BYTES: usize = 1 << 30;
 
-/// Runs the fairness fixpoint. Returns `false`, and changes nothing, if memory is scarce or the
-/// stack exceeds `stack_limit`.
+/// Runs the fairness fixpoint. Returns `false`, and changes nothing, if memory is scarce or it
+/// exceeds `limits`.
 pub fn remove_unfair_states<S: NodeSpace>(
     threads: &mut Threads<S>,
     round: Round<S>,
     steps: &Steps,
-    stack_limit: usize,
+    limits: AttemptLimits,
     obligations: &[Obligation],
 ) -> Result<bool> {
     let (graph, empty) = (round.graph, S::Set::default());
@@ -38,7 +40,7 @@ pub fn remove_unfair_states<S: NodeSpace>(
         round,
         Register::Region,
         steps,
-        stack_limit,
+        limits,
         obligations,
         |node, has_survived| {
             let region = if has_survived {
@@ -57,7 +59,7 @@ pub fn close_states<S: NodeSpace>(
     threads: &mut Threads<S>,
     round: Round<S>,
     steps: &Steps,
-    stack_limit: usize,
+    limits: AttemptLimits,
 ) -> Result<bool> {
     let obligation = Obligation {
         kind: FairnessKind::Weak,
@@ -69,7 +71,7 @@ pub fn close_states<S: NodeSpace>(
         round,
         Register::Open,
         steps,
-        stack_limit,
+        limits,
         &[obligation],
         |node, has_survived| {
             if has_survived {
@@ -87,35 +89,30 @@ fn decompose_graph<S: NodeSpace>(
     round: Round<S>,
     register: Register,
     steps: &Steps,
-    stack_limit: usize,
+    limits: AttemptLimits,
     obligations: &[Obligation],
     finish: impl Fn(u32, bool) + Sync,
 ) -> Result<bool> {
     let graph = round.graph;
-    let edges = graph.blocks.iter().map(|block| {
-        block
-            .cores
-            .get_resident()
-            .and(block.edges.get()?.get_resident())
-    });
-    let Some(edges) = edges.collect::<Option<Vec<_>>>() else {
+    let mark_bytes = graph.node_count * size_of::<u32>();
+    let Some(spare_bytes) = (round.host.get_free_bytes() / 2).checked_sub(mark_bytes) else {
         return Ok(false);
     };
     // Vectors grow by doubling.
-    let stack_bytes =
-        2 * (size_of::<Frame>() + size_of::<u32>()) * stack_limit.min(graph.node_count);
-    let (byte_count, is_complete) = (
-        graph.node_count * size_of::<u32>() + stack_bytes,
-        AtomicBool::new(false),
-    );
-    if !round.host.try_reserve_memory(byte_count) {
-        return Ok(false);
-    }
+    let frame_bytes = 2 * (size_of::<Frame>() + size_of::<u32>());
+    let stack_limit =
+        (limits.stack_length.min(graph.node_count)).min(spare_bytes / 4 * 3 / frame_bytes);
+    let cache_bytes = match graph.blocks.iter().all(|block| block.is_resident()) {
+        true => 0,
+        false => (spare_bytes - stack_limit * frame_bytes).min(MAX_CACHE_BYTES),
+    };
+    let byte_count = mark_bytes + stack_limit * frame_bytes + cache_bytes;
+    round.host.reserve_memory(byte_count)?;
+    let is_complete = AtomicBool::new(false);
     threads.run_tasks(round, 1, |worker, _| {
         let mut search = Decomposition {
-            table: ObligationTable::new(worker, round, steps, obligations),
-            edges: &edges,
-            block_shift: graph.block_shift,
+            table: ObligationTable::new(worker, round, steps, obligations, cache_bytes),
+            load_limit: limits.load_count + 2 * graph.blocks.len(),
             marks: vec![REMOVED; graph.node_count],
             stack_limit,
             stack: Vec::new(),
@@ -158,9 +155,7 @@ struct Frame {
 
 struct Decomposition<'a, 'r, S: NodeSpace> {
     table: ObligationTable<'a, 'r, S>,
-    /// By block.
-    edges: &'a [&'a [u32]],
-    block_shift: u32,
+    load_limit: usize,
     marks: Vec<u32>,
     /// The visited nodes whose component is not complete.
     stack: Vec<u32>,
@@ -168,16 +163,7 @@ struct Decomposition<'a, 'r, S: NodeSpace> {
     frames: Vec<Frame>,
 }
 
-impl<'a, S: NodeSpace> Decomposition<'a, '_, S> {
-    #[inline]
-    fn get_edges(&self, node: u32) -> &'a [[u32; 2]] {
-        let offset = node & ((1 << self.block_shift) - 1);
-        select_edges(
-            self.edges[(node >> self.block_shift) as usize],
-            offset as usize,
-        )
-    }
-
+impl<S: NodeSpace> Decomposition<'_, '_, S> {
     #[inline]
     fn enter_node(&mut self, node: u32) -> Frame {
         self.stack.push(node);
@@ -190,12 +176,16 @@ impl<'a, S: NodeSpace> Decomposition<'a, '_, S> {
         }
     }
 
-    /// Returns `false` if the stack exceeds its limit.
+    /// Returns `false` if the stack or the reads of blocks exceed their limit.
     fn visit_root(&mut self, root: u32) -> Result<bool> {
         let (first_frame, mut frame) = (self.frames.len(), self.enter_node(root));
         'nodes: loop {
             self.table.round.space.get_problem().check_stop()?;
-            for edge in self.get_edges(frame.node)[frame.next_edge as usize..]
+            if self.table.blocks.load_count > self.load_limit {
+                return Ok(false);
+            }
+            let view = self.table.blocks.get_view(frame.node)?;
+            for edge in view.get_edges(frame.node)?[frame.next_edge as usize..]
                 .iter()
                 .copied()
                 .map(Edge)
@@ -214,8 +204,10 @@ impl<'a, S: NodeSpace> Decomposition<'a, '_, S> {
                 }
             }
             let least_mark = frame.least_mark;
-            if least_mark == self.marks[frame.node as usize] {
-                self.decide_component(least_mark as usize - 1)?;
+            if least_mark == self.marks[frame.node as usize]
+                && !self.decide_component(least_mark as usize - 1)?
+            {
+                return Ok(false);
             }
             if self.frames.len() == first_frame {
                 return Ok(true);
@@ -225,11 +217,13 @@ impl<'a, S: NodeSpace> Decomposition<'a, '_, S> {
         }
     }
 
-    /// Pops the component that begins at `position` of the stack, and marks its nodes.
-    fn decide_component(&mut self, position: usize) -> Result {
+    /// Pops the component that begins at `position` of the stack, and marks its nodes. It can fail like
+    /// [`Self::visit_root`].
+    fn decide_component(&mut self, position: usize) -> Result<bool> {
         self.table.start_component();
         for &node in &self.stack[position..] {
-            let edges = self.get_edges(node).iter().copied().map(Edge);
+            let view = self.table.blocks.get_view(node)?;
+            let edges = view.iterate_edges(node)?;
             self.table.add_node(edges.map(|edge| {
                 match self.marks[edge.get_target() as usize] {
                     REMOVED => (edge, false, None),
@@ -247,16 +241,15 @@ impl<'a, S: NodeSpace> Decomposition<'a, '_, S> {
                     .for_each(|&node| self.marks[node as usize] = UNVISITED);
                 (unfair_nodes.into_iter()).for_each(|node| self.marks[node as usize] = REMOVED);
                 for node in nodes {
-                    if self.marks[node as usize] == UNVISITED {
-                        let is_complete = self.visit_root(node)?;
-                        assert!(is_complete, "the stack has held all of these nodes");
+                    if self.marks[node as usize] == UNVISITED && !self.visit_root(node)? {
+                        return Ok(false);
                     }
                 }
-                return Ok(());
+                return Ok(true);
             }
             mark = SURVIVED + self.table.intern_met();
         }
         (self.stack.drain(position..)).for_each(|node| self.marks[node as usize] = mark);
-        Ok(())
+        Ok(true)
     }
 }

@@ -23,6 +23,8 @@ pub trait Host<Set>: Sync {
     fn reserve_memory(&self, byte_count: usize) -> Result;
     /// Charges memory only if the run has it to spare, and returns whether it had.
     fn try_reserve_memory(&self, byte_count: usize) -> bool;
+    /// Returns the bytes that can still be charged.
+    fn get_free_bytes(&self) -> usize;
     fn release_memory(&self, byte_count: usize);
     /// Writes `bytes` to disk, and returns their address.
     fn write_record(&self, bytes: &[u8]) -> Result<u64>;

@@ -1,6 +1,7 @@
 //! Runs operations on one member's part of the graph.
 
 mod block;
+mod block_cache;
 mod budget;
 mod build;
 mod components;

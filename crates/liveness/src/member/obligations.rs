@@ -5,7 +5,8 @@ use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
 
 use super::Round;
-use super::block::{BlockView, Edge};
+use super::block::Edge;
+use super::block_cache::BlockCache;
 use super::node::{Visitor, is_empty};
 use super::threads::Worker;
 use crate::operation::{Register, Steps};
@@ -22,6 +23,7 @@ struct LabelFacts {
 pub struct ObligationTable<'a, 'r, S: NodeSpace> {
     worker: &'a mut Worker<S>,
     pub round: Round<'r, S>,
+    pub blocks: BlockCache<'r, S>,
     steps: &'a Steps,
     obligations: &'a [Obligation],
     weak: Box<[u64]>,
@@ -59,11 +61,13 @@ impl<'a, 'r, S: NodeSpace> ObligationTable<'a, 'r, S> {
         round: Round<'r, S>,
         steps: &'a Steps,
         obligations: &'a [Obligation],
+        cache_bytes: usize,
     ) -> Self {
         let select = |test: fn(&Obligation) -> bool| collect_bits(obligations.iter().map(test));
         Self {
             worker,
             round,
+            blocks: BlockCache::new(round, cache_bytes),
             steps,
             obligations,
             weak: select(|it| it.kind == FairnessKind::Weak),
@@ -166,7 +170,7 @@ impl<'a, 'r, S: NodeSpace> ObligationTable<'a, 'r, S> {
     }
 
     fn is_due(&mut self, obligation: usize, node: u32) -> Result<bool> {
-        let view = BlockView::new(self.round, node);
+        let view = self.blocks.get_view(node)?;
         let mut visitor = Visitor::new(self.worker, self.round, &view, node);
         let due = visitor.select_condition(
             visitor.load_set(Register::States),

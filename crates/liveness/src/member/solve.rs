@@ -56,8 +56,8 @@ pub fn solve_query<S: NodeSpace>(
     let (obligations, steps) = (problem.list_obligations(query), get_cyclic_steps(query));
     while let Some(operation) = solver.operation.take() {
         let round = environment.open_round(graph);
-        if let Some(stack_limit) = budget.start_attempt(threads.count_visits())
-            && components::remove_unfair_states(threads, round, &steps, stack_limit, &obligations)?
+        if let Some(limits) = budget.start_attempt(threads.count_visits())
+            && components::remove_unfair_states(threads, round, &steps, limits, &obligations)?
         {
             break;
         }

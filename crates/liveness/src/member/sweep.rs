@@ -108,8 +108,8 @@ pub fn run_sweeps<S: NodeSpace>(
         graph.version += 1;
         let (round, is_ascending) = (environment.open_round(graph), sweep % 3 == 2);
         if let Operation::Close { steps, .. } = operation
-            && let Some(stack_limit) = budget.start_attempt(threads.count_visits())
-            && components::close_states(threads, round, steps, stack_limit)?
+            && let Some(limits) = budget.start_attempt(threads.count_visits())
+            && components::close_states(threads, round, steps, limits)?
         {
             break;
         }

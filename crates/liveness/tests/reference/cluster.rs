@@ -66,6 +66,13 @@ impl<Set> Host<Set> for TestHost<'_, Set> {
         Ok(())
     }
 
+    fn get_free_bytes(&self) -> usize {
+        match self.cluster.is_spilling {
+            true => 4096 << (self.cluster.task_count.fetch_add(1, Relaxed) % 8),
+            false => usize::MAX,
+        }
+    }
+
     fn try_reserve_memory(&self, _: usize) -> bool {
         !self.cluster.is_spilling
             || self

@@ -2,9 +2,11 @@
 
 - **Found by:** An independent, model-run test of the fixes.
 - **Symptom:** With `--cluster`, a violation of the walks after an unfinished search had 0 states and only the time of the walks.
-- **Cause:** The client returned the result of the walks' own run unchanged.
-- **Fix:** `check` and `suite` report the states of the search and the whole time, as on one machine.
-- **Test:** `view_walks::a_cluster_takes_walks_after_the_deadline_of_a_search`.
-- **Cost:** None.
-- **Still open:** The log holds two runs: the cancelled search, and the violation with 0 states. Joining them needs a change of the log.
-  See `view_walks::known_issue_the_run_of_a_search_has_the_violation_of_its_final_walks`.
+- **Cause:** The client ran those walks after the search, as a run of their own. So `submit` had none, the run of the search stayed
+  cancelled, a full queue could refuse them, and they could end 30 s after a deadline or signal.
+- **Fix:** They run beside the search again. A violation that the `VIEW` or `SYMMETRY` may hide is provisional: it is logged but not
+  announced, and is the verdict only of a search that does not finish. A verified search names it in a warning.
+- **Test:** In `view_walks`: `the_run_of_a_cancelled_search_*`, `the_deadline_of_a_search_*`, `a_finished_search_*` and `a_logged_provisional_*`.
+- **Cost:** The walks take up to 5% of such a search.
+- **Still open:** A provisional violation is not announced (`known_issue_a_violation_under_a_view_is_announced`). An announcement
+  binds the verdict, so "verified" would have to wait for the same walks. [That attempt failed](known-pause-changes-view-verdict.md).

@@ -3,11 +3,14 @@
 //! With one member, a commit is one fsync, so there is no election and no entry to replay. Each
 //! call holds the lock of the database only while it reads or writes.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use fleetcheck_job::StopFlag;
 use redb::Durability;
 
 use crate::RunId;
@@ -17,16 +20,26 @@ use crate::log::{
 use crate::store::{Store, remove_runs, write_record};
 
 const DELETED_RECORD: &str = "deleted";
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// A stopped command still saves its run if it gets the lock within this time.
+const STOPPED_LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct LocalLog {
     pub path: PathBuf,
+    stop: StopFlag,
 }
 
 impl LocalLog {
     pub fn new(data_directory: &Path) -> Self {
         Self {
             path: data_directory.join("runs.redb"),
+            stop: StopFlag::default(),
         }
+    }
+
+    /// Once `stop` is set, a call fails if another process does not release the lock.
+    pub fn with_stop_flag(self, stop: StopFlag) -> Self {
+        Self { stop, ..self }
     }
 
     /// Saves a run that has ended. It is durable on return.
@@ -77,11 +90,22 @@ impl LocalLog {
     }
 
     fn with_store<T>(&self, action: impl FnOnce(&Store) -> Result<T>) -> Result<T> {
+        /// Orders the threads of this process, so that they never time out on each other.
+        static THREAD_LOCK: Mutex<()> = Mutex::new(());
+        let (start_time, _guard) = (Instant::now(), THREAD_LOCK.lock());
         let lock_path = self.path.with_extension("lock");
         let lock = std::fs::create_dir_all(self.path.with_file_name(""))
             .and_then(|()| File::create(&lock_path))
             .with_context(|| format!("cannot write {}", lock_path.display()))?;
-        lock.lock()?;
+        while let Err(error) = lock.try_lock() {
+            ensure!(matches!(error, TryLockError::WouldBlock), error);
+            ensure!(
+                !self.stop.load(Relaxed) || start_time.elapsed() < STOPPED_LOCK_TIMEOUT,
+                "another process holds the lock {}",
+                lock_path.display()
+            );
+            std::thread::sleep(LOCK_POLL_INTERVAL);
+        }
         let store = Store::open(&self.path, "local runs")?;
         action(&store).with_context(|| format!("cannot use the log {}", self.path.display()))
     }

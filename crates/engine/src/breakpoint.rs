@@ -51,11 +51,6 @@ pub fn extend_time_slice(participant: &dyn Participant) -> bool {
     })
 }
 
-/// Returns whether the file `endless-walks` exists, which removes the timeout of the walks after a search.
-pub fn has_endless_walks() -> bool {
-    get_breakpoint_directory().is_some_and(|directory| directory.join("endless-walks").exists())
-}
-
 /// If the file `plan.json` exists, makes `problem` move to that plan after its first level.
 pub fn apply_fixed_plan(mut problem: Problem) -> Problem {
     let text = get_breakpoint_directory()

@@ -110,13 +110,7 @@ impl TestHooks {
 }
 
 #[cfg(feature = "planted-faults")]
-pub use crate::breakpoint::{extend_time_slice, has_endless_walks};
-
-/// Returns whether a test removes the timeout of the walks after a search.
-#[cfg(not(feature = "planted-faults"))]
-pub fn has_endless_walks() -> bool {
-    false
-}
+pub use crate::breakpoint::extend_time_slice;
 
 /// Returns whether a test keeps the time slice of `_participant` from ending.
 #[cfg(not(feature = "planted-faults"))]

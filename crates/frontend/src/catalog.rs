@@ -88,8 +88,7 @@ impl<'m> Catalog<'m> {
                 occurrence: namesakes.len(),
                 checksum: compute_checksum(&format!("{text}{}", declaration.context)),
                 text_checksum: compute_checksum(text),
-                is_anonymous: name.ends_with(&format!(" {}", entries.len() + 1))
-                    && !text.contains(name),
+                is_anonymous: declaration.has_generated_name,
                 parameter_keys: create_parameter_keys(declaration),
                 domains: OnceLock::new(),
             });
@@ -152,8 +151,12 @@ impl<'m> Catalog<'m> {
         let namesakes = self.indexes_by_name.get(reference.name.as_str());
         let by_name = namesakes.and_then(|indexes| indexes.get(reference.occurrence));
         let by_checksum = self.list_checksum_matches(reference);
-        let index = (by_name.filter(|index| by_checksum.contains(index)))
-            .or(by_checksum.first())
+        let has_other_parameters = |index: usize| {
+            let keys = self.entries[index].parameter_keys.iter();
+            !keys.sorted().eq(reference.parameters.keys())
+        };
+        let index = (by_checksum.iter())
+            .min_by_key(|&index| (has_other_parameters(*index), Some(index) != by_name))
             .or(by_name);
         (index.copied())
             .ok_or_else(|| format!("the model has no {} {:?}", self.kind, reference.name))
@@ -182,7 +185,12 @@ impl<'m> Catalog<'m> {
             let may_be_meant = |other: usize| match &reference.checksum {
                 _ if by_checksum.contains(&other) => true,
                 _ if is_identified || identified.contains(&other) => false,
-                None => self.declarations[other].name == reference.name,
+                None => {
+                    self.declarations[other].name == reference.name
+                        || [index, other]
+                            .iter()
+                            .all(|&it| self.declarations[it].has_generated_name)
+                }
                 // The text matches, but its copy in another context may have been edited.
                 Some(_) if !by_checksum.is_empty() => {
                     let context = &self.declarations[other].context;

@@ -13,6 +13,9 @@ pub trait Interpreter: Send + Sync {
 
     fn get_outline(&self) -> &Outline;
 
+    /// Whether the stop flag is set.
+    fn is_stopped(&self) -> bool;
+
     /// Lists the instances of all properties, in source order within each kind.
     fn get_properties(&self) -> &[Property];
 
@@ -33,11 +36,13 @@ pub trait Interpreter: Send + Sync {
     ) -> Vec<Firing<Self::State>>;
 
     /// As [`Self::fire_declaration`], for exactly the instances whose arguments `is_selected` accepts.
+    /// With `includes_nested`, an instance also has the steps of its [nested rules](crate::Declaration::nested_rules).
     fn fire_instances(
         &self,
         declaration: usize,
         selection: &[Option<usize>],
         is_selected: &dyn Fn(&[Value]) -> bool,
+        _includes_nested: bool,
         state: Option<&Self::State>,
     ) -> Vec<Firing<Self::State>> {
         let mut firings = self.fire_declaration(declaration, selection, state);

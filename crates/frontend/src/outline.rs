@@ -41,6 +41,8 @@ pub struct Location {
 #[derive(Clone, Debug, Default)]
 pub struct Declaration {
     pub name: String,
+    /// Whether `name` is derived from the position of the declaration.
+    pub has_generated_name: bool,
     pub location: Location,
     /// The source text, which starts on the line of `location`.
     pub text: String,

@@ -14,13 +14,13 @@ use crate::job::create_job;
 use crate::{Job, JobError, MODEL_STACK_BYTES, RunResult};
 
 /// A check that ends sooner takes no walks.
-pub const START_DELAY: Duration = Duration::from_secs(2);
+const START_DELAY: Duration = Duration::from_secs(2);
 /// The walks get this share of the time of a member's threads, unless the search does not use it.
-pub const TIME_SHARE: f64 = 0.05;
+const TIME_SHARE: f64 = 0.05;
 const LOWEST_PRIORITY: i32 = 19;
 const SLICE: Duration = Duration::from_millis(10);
 /// With less memory, a second model and its caches could exhaust what the search needs.
-pub(crate) const MIN_MEMORY_LIMIT: u64 = 512 << 20;
+const MIN_MEMORY_LIMIT: u64 = 512 << 20;
 const MEMORY_DIVISOR: u64 = 16;
 /// Bounds the memory of one walk.
 const MAX_WALK_WORDS: usize = 1 << 20;
@@ -106,14 +106,9 @@ impl Drop for BackgroundWalks {
     }
 }
 
-/// Whether a violation of a walk implies one of the finished search, so that no verdict depends on how many walks ran.
-///
-/// A walk reaches a state at another `TLCGet("level")` than the search does, and it ignores a view or a symmetry.
+/// A walk reaches a state at another `TLCGet("level")` than the search does.
 fn can_take_walks(job: &Job) -> bool {
-    let source = job.model.get_source();
-    job.settings.witness.is_none()
-        && !source.has_level_variable()
-        && (!merges_states(job) || source.has_sound_equivalence())
+    job.settings.witness.is_none() && !job.model.get_source().has_level_variable()
 }
 
 /// Whether the model identifies states by a symmetry or a view, which the user may have declared wrongly.
@@ -161,13 +156,17 @@ impl Shared {
             false => self.job.clone(),
         };
         loop {
-            let problem = Arc::new(WalkProblem {
-                // An evaluation that fails in one state of an orbit need not fail in the one that the search keeps.
-                reports_errors: !merges_states(&self.job),
-                ..Arc::unwrap_or_clone(job.create_walk_problem(options))
-            });
+            let problem = job.create_walk_problem(options);
             let (statistics, finding) = self.run_threads(&problem)?;
-            let announce = &|it: RunResult| _ = self.announcement.set(it.into_walk_progress());
+            // An evaluation that fails in one state of an orbit need not fail in the one that the search keeps.
+            let is_provisional = merges_states(&self.job)
+                && (!self.job.model.get_source().has_sound_equivalence()
+                    || job.compiled.find_failure(&finding.counterexample).is_some());
+            let create_progress = |mut result: RunResult| {
+                (result.simulation.iter_mut()).for_each(|it| it.is_provisional = is_provisional);
+                result.into_walk_progress()
+            };
+            let announce = &|result| _ = self.announcement.set(create_progress(result));
             let result = job.finish_and_announce_walks(
                 &problem,
                 &statistics,
@@ -178,7 +177,7 @@ impl Shared {
                 if result.violation.is_some() {
                     _ = self
                         .shrunk_announcement
-                        .set(result.clone().into_walk_progress());
+                        .set(create_progress(result.clone()));
                     announce(result);
                 }
                 return Ok(());

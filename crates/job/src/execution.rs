@@ -10,7 +10,7 @@ use fleetcheck_engine::{
 use fleetcheck_simulation::{Simulation, WalkProblem};
 
 use crate::background_walks::BackgroundWalks;
-use crate::{Job, JobError, RunResult, Verdict};
+use crate::{Job, JobError, RunResult};
 
 pub struct Execution {
     job: Job,
@@ -99,8 +99,7 @@ impl Execution {
         let announcement = walks.get_announcement().map(|it| &it.result);
         if let Some(adjustments) = &mut result.restart {
             adjustments.announcement = announcement.cloned();
-        } else if result.verdict == Verdict::Verified && announcement.is_some() {
-            // The interpreter has replayed it, so an assumption such as a view has hidden it.
+        } else if result.violation.is_none() && announcement.is_some() {
             result = result.adopt_walks(announcement);
             result.restore_trace(&self.job.spec)?;
         }

@@ -10,7 +10,6 @@ mod counterexample;
 mod envelope;
 mod error;
 mod execution;
-mod final_walks;
 mod finish;
 mod incomplete;
 mod job;
@@ -29,7 +28,6 @@ mod stop;
 mod tla;
 mod version1;
 
-pub use background_walks::{START_DELAY as WALK_START_DELAY, TIME_SHARE as WALK_TIME_SHARE};
 pub use envelope::decode_json;
 pub use error::*;
 pub use execution::Execution;
@@ -46,7 +44,7 @@ pub use job::{Job, prepare, prepare_until, validate_spec, validate_until};
 pub use replay::{ReplayLimits, replay_schedule, validate_log};
 pub use resources::*;
 pub use result::*;
-pub use simulation::SimulationSummary;
+pub use simulation::{SimulationSummary, is_provisional_violation};
 pub use spec::*;
 
 /// The version of the serialized forms of [`RunSpec`] and [`RunResult`].

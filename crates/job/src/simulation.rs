@@ -39,6 +39,20 @@ pub struct SimulationSummary {
     pub max_depth: u32,
     /// The steps of the violation before its schedule was shrunk.
     pub unshrunk_length: Option<usize>,
+    /// The walks ignored a `VIEW` or `SYMMETRY` that may hide their violation from the search. So it is
+    /// not announced, and is the verdict only if the search does not finish.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_provisional: bool,
+}
+
+/// Returns [`SimulationSummary::is_provisional`] of `result_json`, which is a [`WalkProgress::result`].
+pub fn is_provisional_violation(result_json: &str) -> bool {
+    #[derive(Deserialize)]
+    struct SimulationField {
+        simulation: SimulationSummary,
+    }
+
+    serde_json::from_str(result_json).is_ok_and(|it: SimulationField| it.simulation.is_provisional)
 }
 
 impl Job {
@@ -53,7 +67,6 @@ impl Job {
                 failures.filter(|&id| self.compiled.encoding.is_overflow(id)),
             ),
             reports_overflows: self.spec.adjustments.widening_count < MAX_WIDENING_COUNT,
-            reports_errors: true,
         })
     }
 
@@ -107,6 +120,7 @@ impl Job {
             mean_depth: statistics.total_depth as f64 / statistics.walk_count.max(1) as f64,
             max_depth: statistics.max_depth,
             unshrunk_length: None,
+            is_provisional: false,
         });
         result
     }
@@ -220,10 +234,22 @@ impl RunResult {
 
     /// Returns the result of a run that has no violation of its own, given the JSON of
     /// [`WalkProgress::result`]. It needs [`Self::restore_trace`].
-    pub fn adopt_walks(self, json: Option<&Arc<str>>) -> Self {
+    pub fn adopt_walks(mut self, json: Option<&Arc<str>>) -> Self {
         let walks = json.and_then(|json| serde_json::from_str::<Self>(json).ok());
         match walks.filter(|_| self.violation.is_none() && self.restart.is_none()) {
             None => self,
+            // The verdict of a finished search must not depend on how many walks ran.
+            Some(Self {
+                simulation: Some(summary),
+                violation: Some(violation),
+                ..
+            }) if summary.is_provisional && self.verdict == Verdict::Verified => {
+                let prefix = "the VIEW or SYMMETRY hides a violation, which `simulate` can show";
+                if !self.warnings.iter().any(|it| it.starts_with(prefix)) {
+                    self.warnings.push(format!("{prefix}: {violation}"));
+                }
+                self
+            }
             Some(walks) => Self {
                 incomplete_reason: self.incomplete_reason.filter(|_| walks.violation.is_none()),
                 states: self.states,

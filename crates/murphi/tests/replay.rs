@@ -461,3 +461,24 @@ fn a_loop_that_closes_later_after_an_edit_is_still_reproduced() {
     let counting = TOGGLE.replace("!is_open; end", "!is_open; count := (count + 1) % 4; end");
     assert_eq!(expect_reproduced(&counting, &schedule).length, Some(4));
 }
+
+#[test]
+fn a_stop_ends_the_creation_of_a_trace() {
+    let text = "var x: 0..9; startstate x := 0; end; rule x := (x + 1) % 10; end; liveness x > 9;";
+    let stop = StopFlag::default();
+    let options = ReplayOptions {
+        deadlock: DeadlockMode::Off,
+        checks_liveness: false,
+        state_limit: 1,
+        search_region: &|_| {
+            stop.store(true, std::sync::atomic::Ordering::Relaxed);
+            Err("out of memory".to_owned())
+        },
+    };
+    let schedule = create_schedule(text, Target::Liveness(0), &[0, 0]);
+    let report = (load_text(text).create_interpreter(&stop)).replay_schedule(&schedule, &options);
+    assert_eq!(
+        (report.outcome, report.trace.len()),
+        (ReplayStatus::Undecided, 0)
+    );
+}

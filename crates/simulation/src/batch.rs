@@ -144,10 +144,8 @@ impl Walker {
         let failure = (counterexample.as_ref()).and_then(|it| self.stepper.get_failure(it));
         self.stepper.check_stop()?;
         let (problem, statistics) = (&self.stepper.problem, &mut batch.statistics);
-        let is_truncated = failure.is_some_and(|it| match problem.overflows.contains(&it) {
-            true => !problem.reports_overflows,
-            false => !problem.reports_errors,
-        });
+        let is_truncated =
+            !problem.reports_overflows && failure.is_some_and(|it| problem.overflows.contains(&it));
         batch.finding = (counterexample.filter(|_| !is_truncated)).map(|counterexample| Finding {
             walk_index: batch.index * BATCH_WALK_COUNT + statistics.walk_count,
             counterexample,

@@ -64,8 +64,6 @@ pub struct WalkProblem {
     pub overflows: Vec<FailureId>,
     /// Whether an overflow is a finding. If not, it only ends its walk.
     pub reports_overflows: bool,
-    /// Whether any other failure is a finding. If not, it only ends its walk.
-    pub reports_errors: bool,
 }
 
 /// What the threads of one member share.

@@ -1,13 +1,6 @@
 //! Whether a `VIEW` or `SYMMETRY` can hide a violation from a search.
 
-use crate::config::parse_config;
-use crate::{Binder, Builtin, ExprKind, Specification, Symbol, SymbolTable, Value};
-
-/// Whether `config_text` is a valid configuration with a `VIEW`, or with a `SYMMETRY` if `uses_symmetry`.
-pub fn declares_equivalence(config_text: &str, uses_symmetry: bool) -> bool {
-    parse_config(config_text, 0, &mut SymbolTable::default())
-        .is_ok_and(|config| config.view.is_some() || uses_symmetry && config.symmetry.is_some())
-}
+use crate::{Binder, Builtin, ExprKind, Specification, Symbol, Value};
 
 impl Specification {
     /// Whether the form of the steps, constraints and safety properties shows that every permutation of

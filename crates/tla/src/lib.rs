@@ -27,7 +27,6 @@ mod tree;
 mod value;
 
 pub use builtin::*;
-pub use equivalence::declares_equivalence;
 pub use interpreter::*;
 pub use limits::{SET_SIZE_LIMIT, TREE_SIZE_LIMIT};
 pub use load::*;

@@ -61,6 +61,6 @@ pub(super) fn execute_spec(
     let stop = StopCondition::new(deadline)?;
     validate_input(spec, &stop)?;
     output.validate_paths(&Vec::from_iter(list_model_paths(spec)))?;
-    let result = Runner::new(target, resources)?.execute_run(spec, &stop)?;
+    let result = Runner::new(target, resources, &stop)?.execute_run(spec, &stop)?;
     output.emit_result(&result, ScheduleSource::Log(&target.log))
 }

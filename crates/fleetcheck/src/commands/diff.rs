@@ -147,9 +147,33 @@ fn list_rules_fired_only_in(result: &RunResult, other: &RunResult) -> Vec<String
         [result, other].map(|it| it.rules_never_fired.iter().counts());
     (result.rule_coverage.iter())
         .filter(|it| it.fired > 0 && other_counts.get(&it.name) > unfired_counts.get(&it.name))
-        .map(|rule| rule.name.clone())
+        .map(|rule| &rule.name)
+        .chain(
+            other
+                .rules_never_fired
+                .iter()
+                .filter(|name| has_fired_handler(result, name)),
+        )
+        .cloned()
         .unique()
         .collect()
+}
+
+/// Whether `name` is that of a TLA+ handler, such as `HandleAck in Receive`, that fired in `result`.
+/// Only a finished search lists handlers, and only those that never fired.
+fn has_fired_handler(result: &RunResult, name: &String) -> bool {
+    name.split_once(" in ").is_some_and(|(handler, action)| {
+        result.is_conclusive()
+            && result.simulation.is_none()
+            && result
+                .declaration_hashes
+                .contains_key(&format!("definition {handler}"))
+            && result
+                .rule_coverage
+                .iter()
+                .any(|it| it.name == action && it.fired > 0)
+            && !result.rules_never_fired.contains(name)
+    })
 }
 
 fn list_covers_hit_only_in(result: &RunResult, other: &RunResult) -> Vec<String> {

@@ -8,14 +8,17 @@ use anyhow::{Context, Result};
 use clap::Args;
 use fleetcheck_job::{RunResult, Verdict};
 use itertools::Itertools;
+use serde_json::value::RawValue;
 
 use crate::arguments::{ResourceArguments, TargetArguments};
 use crate::console::{print_stdout, print_value};
 use crate::exit::ExitStatus;
 use crate::files::{remove_output, validate_outputs, write_file};
 use crate::output::OutputArguments;
+use crate::output::text::{ScheduleSource, format_result};
 use crate::runner::{Runner, StopCondition};
 use crate::suite::execution::Execution;
+use crate::suite::spool::TextSpool;
 use crate::suite::sweep::{SmallestFailure, find_smallest_failures};
 use crate::suite::{Case, CaseReport, CaseStatus, file, junit};
 
@@ -74,10 +77,11 @@ pub fn run_suite(arguments: &SuiteArguments) -> Result<ExitStatus> {
         .with_context(|| file::create_suite_error(&arguments.suite))?;
 
     let log = &arguments.target.log;
-    let mut runner = Runner::new(&arguments.target, &arguments.resources)?;
+    let mut runner = Runner::new(&arguments.target, &arguments.resources, &stop)?;
     // An output that fails must not suppress the others.
     let mut output_errors = Vec::new();
     let mut reports = BTreeMap::new();
+    let [mut json_spool, mut text_spool] = [cases.len(); 2].map(TextSpool::new);
     let start_time = Instant::now();
     let execution = Execution {
         cases: &cases,
@@ -85,13 +89,28 @@ pub fn run_suite(arguments: &SuiteArguments) -> Result<ExitStatus> {
         resources: &arguments.resources,
         stop: &stop,
     };
-    execution.execute_cases(&mut runner, |index, report| {
+    execution.execute_cases(&mut runner, |index, mut report| {
         if !arguments.json {
             output_errors.extend(print_stdout(&format_case(&report)).err());
         }
         let paths = get_artifact_paths(&cases[index].artifact_stem);
         if let Some((paths, result)) = paths.zip(report.result.as_ref()) {
             output_errors.extend(write_artifacts(paths, result).err());
+        }
+        if arguments.json {
+            let json = serde_json::to_string(&report)?;
+            output_errors.extend(json_spool.write_text(index, &json).err());
+        }
+        if let Some(result) = &mut report.result {
+            if arguments.junit.is_some() {
+                let text = format_result(result, ScheduleSource::Log(log));
+                output_errors.extend(text_spool.write_text(index, &text).err());
+            }
+            result.remove_trace();
+            result
+                .violation
+                .iter_mut()
+                .for_each(|it| it.schedule = None);
         }
         reports.insert(index, report);
         Ok(())
@@ -101,15 +120,26 @@ pub fn run_suite(arguments: &SuiteArguments) -> Result<ExitStatus> {
         let suite_name = arguments.suite.to_string_lossy();
         write_file(
             path,
-            &junit::format_junit(&suite_name, &reports, start_time.elapsed(), log)?,
+            &junit::format_junit(
+                &suite_name,
+                &reports,
+                start_time.elapsed(),
+                text_spool.read_texts()?,
+            )?,
         )?;
     }
     output_errors.into_iter().next().map_or(Ok(()), Err)?;
-    print_summary(&cases, &reports, arguments.json)
+    print_summary(&cases, &reports, arguments.json.then_some(json_spool))
 }
 
-/// Prints the count of each status, or all `reports` as JSON, and returns the exit status.
-fn print_summary(cases: &[Case], reports: &[CaseReport], is_json: bool) -> Result<ExitStatus> {
+/// Prints the count of each status, or the reports of `json_spool`, and returns the exit status.
+fn print_summary(
+    cases: &[Case],
+    reports: &[CaseReport],
+    json_spool: Option<TextSpool>,
+) -> Result<ExitStatus> {
+    let is_json = json_spool.is_some();
+    let run_texts = json_spool.map_or(Ok(Vec::new()), TextSpool::read_texts)?;
     let statuses = reports.iter().map(|report| report.status).sorted();
     let status = statuses.clone().max().unwrap_or(CaseStatus::Passed);
     let failures = cases.iter().zip(reports).filter_map(|(case, report)| {
@@ -124,7 +154,10 @@ fn print_summary(cases: &[Case], reports: &[CaseReport], is_json: bool) -> Resul
     let summary = SuiteReport {
         smallest_failures: find_smallest_failures(failures),
         status,
-        runs: reports,
+        runs: run_texts
+            .into_iter()
+            .map(RawValue::from_string)
+            .try_collect()?,
     };
     print_value(summary, is_json, |summary| {
         let lines = summary.smallest_failures.iter().map(
@@ -150,7 +183,7 @@ fn print_summary(cases: &[Case], reports: &[CaseReport], is_json: bool) -> Resul
 #[derive(serde::Serialize)]
 struct SuiteReport<'a> {
     status: CaseStatus,
-    runs: &'a [CaseReport],
+    runs: Vec<Box<RawValue>>,
     smallest_failures: Vec<SmallestFailure<'a>>,
 }
 

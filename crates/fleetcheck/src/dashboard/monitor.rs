@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use fleetcheck_cluster::api::{ClusterStatus, RunStatus};
 use fleetcheck_cluster::client::{Client, ClientError};
 use fleetcheck_cluster::config::NodeConfig;
+use fleetcheck_cluster::log::Outcome;
 use fleetcheck_cluster::log::{RunPhase, RunSummary};
 use fleetcheck_cluster::{NodeId, RunId};
 use itertools::Itertools;
@@ -161,9 +162,11 @@ fn describe_run(status: &RunStatus) -> ListedRun {
     ListedRun {
         summary: status.create_summary(),
         options: config.chain(list_changed_options(&spec.options)).collect(),
-        headline: run.outcome.as_ref().map(|_| match run.get_result() {
-            Ok(result) => format_headline(&result),
-            Err(error) => format!("Error: {error}"),
+        headline: run.outcome.as_ref().map(|outcome| match outcome {
+            // `get_result` would derive the whole trace.
+            Outcome::Result(result) if result.violation.is_some() => format_headline(result),
+            _ => (run.get_result())
+                .map_or_else(|error| format!("Error: {error}"), |it| format_headline(&it)),
         }),
     }
 }

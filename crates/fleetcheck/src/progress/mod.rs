@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use fleetcheck_cluster::NodeId;
 use fleetcheck_cluster::log::Run;
 use fleetcheck_engine::{Execution, Progress, Space, WalkProgress};
-use fleetcheck_job::escape_controls;
+use fleetcheck_job::{escape_controls, is_provisional_violation};
 use fleetcheck_protocol::status::{LiveStatus, WorkerState};
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 
@@ -78,6 +78,9 @@ impl ProgressDisplay {
     pub fn update(&mut self, progress: &Progress, cluster: Option<&ClusterProgress>) {
         let elapsed = self.start_time.elapsed();
         self.history.record_progress(progress, elapsed);
+        if let Some(violation) = (progress.walks.as_ref()).and_then(|it| it.violation.as_deref()) {
+            tracing::debug!(violation, "the random walks have a violation");
+        }
         if let Some(violation) = get_announcement(progress)
             && !std::mem::replace(&mut self.has_announced, true)
         {
@@ -176,7 +179,8 @@ pub fn get_simulation_progress(progress: &Progress) -> Option<&WalkProgress> {
 }
 
 pub fn get_announcement(progress: &Progress) -> Option<&str> {
-    progress.walks.as_ref()?.violation.as_deref()
+    let walks = progress.walks.as_ref()?;
+    (walks.violation.as_deref()).filter(|_| !is_provisional_violation(&walks.result))
 }
 
 /// See [`Execution::causes`].

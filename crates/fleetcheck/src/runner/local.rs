@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use fleetcheck_engine::{
@@ -105,14 +105,9 @@ fn supervise_search(
             .spawn_scoped(scope, run_search)
             .map_err(|error| EngineError::Exhausted(format!("cannot start a thread: {error}")))?;
         let mut display = ProgressDisplay::new();
-        let mut poll_time = Instant::now();
         loop {
-            stop.record_execution_time(std::mem::replace(&mut poll_time, Instant::now()).elapsed());
             match receiver.recv_timeout(POLL_INTERVAL) {
-                Ok(outcome) => {
-                    stop.record_execution_time(poll_time.elapsed());
-                    return outcome;
-                }
+                Ok(outcome) => return outcome,
                 Err(RecvTimeoutError::Timeout) if stop.will_resume() && extend_time_slice(node) => {
                 }
                 Err(RecvTimeoutError::Timeout) if stop.get_reason().is_some() => node.abort_epoch(),

@@ -11,7 +11,6 @@ use fleetcheck_job::{RunResult, RunSpec};
 use indicatif::HumanBytes;
 
 use super::directory::{Attempt, RunDirectory, measure_directory};
-use super::final_walks::FinalWalks;
 use super::local::search_locally;
 use super::local_cluster::search_on_local_cluster;
 use super::stop::StopCondition;
@@ -29,19 +28,11 @@ pub fn execute_on_machine(
     let start_time = Instant::now();
     let target = describe_target(&submission, worker_count);
     let directory = RunDirectory::acquire(data_directory, &submission.spec, &target)?;
-    let final_walks = FinalWalks::new(&submission.spec, stop);
-    let stop = &final_walks.search_stop;
-    let mut attempt = match worker_count {
+    let attempt = match worker_count {
         None => search_with_restarts(&mut submission.spec, data_directory, &directory, stop),
         Some(count) => search_on_local_cluster(&submission, count, &directory, stop),
     };
-    if let Ok(Attempt::Resumable(result) | Attempt::Ended(result)) = &mut attempt
-        && let Some(violation) = final_walks.find_violation(result, false, |spec, stop| {
-            simulate_with_restarts(spec, data_directory, &directory, stop)
-        })
-    {
-        attempt = Ok(Attempt::Ended(violation));
-    }
+    let log = &LocalLog::new(data_directory).with_stop_flag(stop.get_flag());
     let add_elapsed_time = |result| RunResult {
         elapsed_seconds: start_time.elapsed().as_secs_f64(),
         ..result
@@ -53,17 +44,9 @@ pub fn execute_on_machine(
                 &directory,
                 stop.get_reason().is_none() && worker_count.is_none(),
             );
-            return Ok(record_incomplete(
-                data_directory,
-                submission,
-                add_elapsed_time(result),
-            ));
+            return Ok(record_incomplete(log, submission, add_elapsed_time(result)));
         }
-        Ok(Attempt::Ended(result)) => Ok(save_result(
-            data_directory,
-            submission,
-            add_elapsed_time(result),
-        )?),
+        Ok(Attempt::Ended(result)) => Ok(save_result(log, submission, add_elapsed_time(result))?),
         Err(error) => Err(error),
     };
     directory.remove();
@@ -96,24 +79,6 @@ fn search_with_restarts(
     }
 }
 
-/// Runs the simulation `spec` in this process. Its adjustments are not stored in `directory`, which
-/// belongs to a search.
-fn simulate_with_restarts(
-    mut spec: RunSpec,
-    data_directory: &Path,
-    directory: &RunDirectory,
-    stop: &StopCondition,
-) -> Result<RunResult> {
-    loop {
-        let (Attempt::Ended(mut result) | Attempt::Resumable(mut result)) =
-            search_locally(&spec, data_directory, directory, stop)?;
-        match result.restart.take() {
-            Some(adjustments) => spec.adjustments = adjustments,
-            None => return Ok(result),
-        }
-    }
-}
-
 /// Returns what, besides the identity of the specification, must be equal for a run to resume.
 /// The log of a local cluster holds the whole submission, so all of it must match.
 fn describe_target(submission: &Submission, worker_count: Option<usize>) -> String {
@@ -140,13 +105,9 @@ fn print_resumption(directory: &RunDirectory, is_exhausted: bool) {
 
 /// Lists the incomplete `result` in the log of this machine. It is no verdict, so a failure to do
 /// so is a warning.
-fn record_incomplete(
-    data_directory: &Path,
-    submission: Submission,
-    result: RunResult,
-) -> RunResult {
+fn record_incomplete(log: &LocalLog, submission: Submission, result: RunResult) -> RunResult {
     let outcome = Outcome::Result(Arc::new(result.clone()));
-    let run = (LocalLog::new(data_directory).save_run(submission, outcome))
+    let run = (log.save_run(submission, outcome))
         .inspect_err(|error| print_stderr(&format!("warning: cannot list the run: {error:#}")));
     RunResult {
         run_id: run.ok().map(|run| run.id),
@@ -155,15 +116,11 @@ fn record_incomplete(
 }
 
 /// Saves `result` in the log of this machine.
-fn save_result(
-    data_directory: &Path,
-    submission: Submission,
-    result: RunResult,
-) -> Result<RunResult> {
+fn save_result(log: &LocalLog, submission: Submission, result: RunResult) -> Result<RunResult> {
     if !result.is_conclusive() {
-        return Ok(record_incomplete(data_directory, submission, result));
+        return Ok(record_incomplete(log, submission, result));
     }
-    let run = LocalLog::new(data_directory)
+    let run = log
         .save_run(
             submission,
             Outcome::Result(Arc::new(remove_long_trace(result))),

@@ -1,7 +1,6 @@
 //! Executes runs in this process or on a cluster, and reads saved results.
 
 mod directory;
-mod final_walks;
 mod local;
 mod local_cluster;
 mod machine;
@@ -19,12 +18,10 @@ use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_engine::MemoryPool;
 use fleetcheck_job::{JobError, RunResult, RunSpec, get_default_memory_limit};
 
-use self::final_walks::FinalWalks;
 use self::machine::execute_on_machine;
 pub use self::remote::{RunFollower, connect_client};
 pub use self::saved::{RunReference, load_run};
 pub use self::stop::StopCondition;
-use self::stop::StopReason;
 use crate::arguments::{LogArguments, ResourceArguments, TargetArguments};
 use crate::exit::{CommandError, mark_invalid};
 
@@ -46,14 +43,18 @@ enum Target {
 }
 
 impl Runner {
-    pub fn new(arguments: &TargetArguments, resources: &ResourceArguments) -> Result<Self> {
+    pub fn new(
+        arguments: &TargetArguments,
+        resources: &ResourceArguments,
+        stop: &StopCondition,
+    ) -> Result<Self> {
         let target = match &arguments.log.cluster {
             Some(file) => Target::Cluster {
                 client: Box::new(connect_client(file, DEFAULT_TIMEOUT)?),
                 file: file.clone(),
             },
             None => Target::Machine {
-                data_directory: prepare_data_directory(&arguments.log)?,
+                data_directory: prepare_data_directory(&arguments.log, stop)?,
                 worker_count: arguments.local_cluster,
             },
         };
@@ -78,21 +79,8 @@ impl Runner {
             } => execute_on_machine(submission, data_directory, *worker_count, stop),
             Target::Cluster { client, file } => {
                 let start_time = Instant::now();
-                let final_walks = FinalWalks::new(spec, stop);
-                let mut follower = RunFollower::Remote(client, file);
-                let mut result = follower.execute_run(&submission, &final_walks.search_stop)?;
-                // After a signal, the search continues on the cluster.
-                if stop.get_reason() != Some(StopReason::Interrupt) {
-                    let violation = final_walks.find_violation(&mut result, true, |spec, stop| {
-                        follower.execute_run(&self.resources.create_submission(spec), stop)
-                    });
-                    if let Some(violation) = violation {
-                        return Ok(RunResult {
-                            elapsed_seconds: start_time.elapsed().as_secs_f64(),
-                            ..violation
-                        });
-                    }
-                }
+                let mut result =
+                    RunFollower::Remote(client, file).execute_run(&submission, stop)?;
                 if !result.saved {
                     result.elapsed_seconds = start_time.elapsed().as_secs_f64();
                 }
@@ -118,7 +106,7 @@ pub fn validate_input(spec: &RunSpec, stop: &StopCondition) -> Result<Option<usi
     }
 }
 
-fn prepare_data_directory(log: &LogArguments) -> Result<PathBuf> {
+fn prepare_data_directory(log: &LogArguments, stop: &StopCondition) -> Result<PathBuf> {
     let directory = log.get_data_directory()?;
     std::fs::create_dir_all(&directory).with_context(|| {
         CommandError::Invalid(format!(
@@ -127,6 +115,8 @@ fn prepare_data_directory(log: &LogArguments) -> Result<PathBuf> {
         ))
     })?;
     // An unusable log would otherwise be found only when the search has finished.
-    (LocalLog::new(&directory).list_runs(1)).map_err(mark_invalid)?;
-    Ok(directory)
+    match (LocalLog::new(&directory).with_stop_flag(stop.get_flag())).list_runs(1) {
+        Err(error) if stop.get_reason().is_none() => Err(mark_invalid(error)),
+        _ => Ok(directory),
+    }
 }

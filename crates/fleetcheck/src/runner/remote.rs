@@ -118,7 +118,6 @@ impl RunFollower<'_> {
         let mut display = ProgressDisplay::new();
         let mut last_run = None;
         loop {
-            let poll_time = Instant::now();
             let request = |client: &mut Client| match is_confirmed || last_run.is_some() {
                 true => wait_for_confirmed_run(client, handle, stop),
                 false => client.wait_for_run(handle, STATUS_WAIT),
@@ -131,10 +130,6 @@ impl RunFollower<'_> {
                 return Ok((Some(status), None));
             }
             let (progress, cluster) = summarize_run(&status.run, &status.live);
-            // A simulation reports no walks while its workers load the model.
-            if progress.walks.is_some() || status.live.queue.contains(&status.run.id) {
-                stop.record_execution_time(poll_time.elapsed());
-            }
             if let Some(reason) =
                 (self.find_stop_reason(stop)).or_else(|| self.find_endless_wait(&status))
             {

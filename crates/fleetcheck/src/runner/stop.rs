@@ -1,7 +1,7 @@
 //! Signals and deadlines that end a run early.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -18,8 +18,6 @@ pub struct StopCondition {
     deadline: Option<Instant>,
     /// The end of the time slice of a run that continues later.
     slice_end: Option<Instant>,
-    /// The milliseconds that remain of the timeout of [`Self::add_execution_timeout`].
-    remaining_execution_ms: Option<Arc<AtomicI64>>,
     /// Set by a signal, and at the deadline.
     flag: StopFlag,
 }
@@ -45,12 +43,18 @@ impl StopCondition {
             signal_hook::flag::register(signal, is_interrupted.clone())?;
             signal_hook::flag::register(signal, flag.clone())?;
         }
-        let deadline = timeout.and_then(|timeout| start_timer(&flag, timeout));
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        if let Some(timeout) = timeout {
+            let flag = flag.clone();
+            std::thread::spawn(move || {
+                std::thread::sleep(timeout);
+                flag.store(true, Ordering::Relaxed);
+            });
+        }
         Ok(Self {
             is_interrupted,
             deadline,
             slice_end: None,
-            remaining_execution_ms: None,
             flag,
         })
     }
@@ -61,40 +65,6 @@ impl StopCondition {
             slice_end: Some(Instant::now() + duration),
             ..self
         }
-    }
-
-    /// Returns a condition whose deadline also passes once [`Self::record_execution_time`] has
-    /// recorded a total of `timeout`.
-    pub fn add_execution_timeout(self, timeout: Duration) -> Self {
-        Self {
-            remaining_execution_ms: Some(Arc::new(AtomicI64::new(timeout.as_millis() as i64))),
-            ..self
-        }
-    }
-
-    /// Records a `duration` in which the run was not loading its model.
-    pub fn record_execution_time(&self, duration: Duration) {
-        let duration_ms = duration.as_millis() as i64;
-        if let Some(remaining_ms) = &self.remaining_execution_ms
-            && remaining_ms.fetch_sub(duration_ms, Ordering::Relaxed) <= duration_ms
-        {
-            self.flag.store(true, Ordering::Relaxed);
-        }
-    }
-
-    /// Returns a condition whose deadline is in `timeout`, which must not exceed the remaining time.
-    pub fn replace_timeout(&self, timeout: Duration) -> Self {
-        let flag = self.create_run_flag();
-        Self {
-            deadline: start_timer(&flag, timeout),
-            flag,
-            ..self.clone()
-        }
-    }
-
-    /// Returns the time until the deadline, if there is one.
-    pub fn get_remaining_time(&self) -> Option<Duration> {
-        (self.deadline).map(|deadline| deadline.saturating_duration_since(Instant::now()))
     }
 
     /// Whether the caller continues a run that ends as incomplete now.
@@ -128,27 +98,9 @@ impl StopCondition {
         }
         let has_expired = self
             .deadline
-            .is_some_and(|deadline| Instant::now() >= deadline)
-            || (self.remaining_execution_ms.as_ref())
-                .is_some_and(|it| it.load(Ordering::Relaxed) <= 0);
+            .is_some_and(|deadline| Instant::now() >= deadline);
         let has_slice_ended = self.slice_end.is_some_and(|end| Instant::now() >= end);
         (has_expired.then_some(StopReason::Deadline))
             .or(has_slice_ended.then_some(StopReason::TimeSlice))
     }
-}
-
-/// Sets `flag` after `timeout`, and returns that time unless it overflows.
-fn start_timer(flag: &StopFlag, timeout: Duration) -> Option<Instant> {
-    let (deadline, weak_flag) = (Instant::now().checked_add(timeout)?, Arc::downgrade(flag));
-    std::thread::spawn(move || {
-        while let Some(flag) = weak_flag.upgrade() {
-            let Some(remaining) = deadline.checked_duration_since(Instant::now()) else {
-                return flag.store(true, Ordering::Relaxed);
-            };
-            // The thread ends with the last user of the flag.
-            drop(flag);
-            std::thread::sleep(remaining.min(FORWARDING_INTERVAL));
-        }
-    });
-    Some(deadline)
 }

@@ -68,7 +68,7 @@ impl Execution<'_> {
             let case = &self.cases[index];
             let report = match slice_report {
                 Some(slice_report) => continue_case(runner, case, slice_report, self.stop),
-                None => execute_case(runner, case, &case.spec, self.stop),
+                None => execute_case(runner, case, &case.create_spec(), self.stop),
             };
             handle_report(index, report)?;
         }
@@ -90,7 +90,7 @@ impl Execution<'_> {
                 let Some(case) = self.cases.get(index) else {
                     return;
                 };
-                let (mut spec, mut stop) = (case.spec.clone(), self.stop.clone());
+                let (mut spec, mut stop) = (case.create_spec(), self.stop.clone());
                 if thread_count.is_some() {
                     (spec.options.thread_count, stop) =
                         (thread_count, stop.add_time_slice(TIME_SLICE));
@@ -106,7 +106,10 @@ impl Execution<'_> {
         std::thread::scope(|scope| {
             let (sender, receiver) = mpsc::channel();
             for _ in 0..concurrent_count {
-                let (runner, sender) = (Runner::new(self.target, self.resources)?, sender.clone());
+                let (runner, sender) = (
+                    Runner::new(self.target, self.resources, self.stop)?,
+                    sender.clone(),
+                );
                 (std::thread::Builder::new().stack_size(MODEL_STACK_BYTES))
                     .spawn_scoped(scope, || execute_next_cases(runner, sender))?;
             }
@@ -135,7 +138,7 @@ fn continue_case(
     slice_report: CaseReport,
     stop: &StopCondition,
 ) -> CaseReport {
-    let mut spec = case.spec.clone();
+    let mut spec = case.create_spec();
     let walks = (slice_report.result.clone()).filter(|result| result.violation.is_some());
     spec.adjustments.announcement = walks.map(|result| result.into_walk_progress().result);
     let mut report = execute_case(runner, case, &spec, stop);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use fleetcheck_engine::{DeadlockMode, SearchOrder};
@@ -99,7 +100,7 @@ pub fn select_runs(path: &Path, filter: &str, resources: &ResourceArguments) -> 
         }
         artifact_stems.extend(selected.iter().map(|(stem, _)| stem.clone()));
         entry.check_keys()?;
-        let spec = entry.select_method(spec?);
+        let spec = Arc::new(entry.select_method(spec?));
         let create_case = |(stem, point)| entry.create_case(stem, point, spec.clone());
         anyhow::Ok(selected.into_iter().map(create_case).collect())
     };
@@ -122,8 +123,8 @@ pub fn select_runs(path: &Path, filter: &str, resources: &ResourceArguments) -> 
 pub fn validate_cases(cases: Vec<Case>, stop: &StopCondition) -> Result<Vec<Case>> {
     let mut sized_cases = Vec::new();
     for case in cases {
-        let field_count =
-            validate_input(&case.spec, stop).with_context(|| format!("run {:?}", case.name))?;
+        let field_count = validate_input(&case.create_spec(), stop)
+            .with_context(|| format!("run {:?}", case.name))?;
         sized_cases.push(((case.estimated_states, field_count), case));
     }
     sized_cases.sort_by_key(|(size, _)| *size);
@@ -247,14 +248,13 @@ impl Entry {
         format!("{number}-{stem:.100}")
     }
 
-    fn create_case(&self, artifact_stem: String, point: Point, mut spec: RunSpec) -> Case {
-        spec.constants.extend(point.constants.clone());
+    fn create_case(&self, artifact_stem: String, point: Point, entry_spec: Arc<RunSpec>) -> Case {
         Case {
             artifact_stem,
             name: self.format_case_name(&point),
             entry_name: self.name.clone(),
             estimated_states: self.states.or(self.estimated_states).unwrap_or(0),
-            spec,
+            entry_spec,
             expectation: Expectation {
                 verdict: self.verdict,
                 may_miss_covers: self.small_bounds_may_miss_covers && !point.is_largest,

@@ -9,10 +9,8 @@ use fleetcheck_job::escape_controls;
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 
 use super::{CaseReport, CaseStatus};
-use crate::arguments::LogArguments;
 use crate::file_replacement::discard_file;
 use crate::files::create_write_error;
-use crate::output::text::{ScheduleSource, format_result};
 
 /// The root element begins within so many bytes of a file.
 const HEADER_BYTES: u64 = 100;
@@ -32,23 +30,26 @@ pub fn remove_stale_junit(path: &Path) -> Result<()> {
 }
 
 /// Formats one test case per report. An incomplete run is an error, so that it fails the gate.
-/// `log` holds the runs.
+/// `result_texts` has the formatted result of each report.
 pub fn format_junit(
     suite_name: &str,
     reports: &[CaseReport],
     duration: std::time::Duration,
-    log: &LogArguments,
+    result_texts: Vec<String>,
 ) -> Result<String> {
     let suite_name = &escape_controls(suite_name);
     let mut suite = TestSuite::new(suite_name);
-    suite.add_test_cases((reports.iter()).map(|report| create_test_case(suite_name, report, log)));
+    suite.add_test_cases(
+        (reports.iter().zip(result_texts))
+            .map(|(report, text)| create_test_case(suite_name, report, &text)),
+    );
     let mut junit = Report::new("fleetcheck");
     junit.set_time(duration);
     junit.add_test_suite(suite);
     Ok(junit.to_string()?)
 }
 
-fn create_test_case(suite_name: &str, report: &CaseReport, log: &LogArguments) -> TestCase {
+fn create_test_case(suite_name: &str, report: &CaseReport, result_text: &str) -> TestCase {
     let mut status = match report.status {
         CaseStatus::Passed => TestCaseStatus::success(),
         CaseStatus::Failed => TestCaseStatus::non_success(NonSuccessKind::Failure),
@@ -59,8 +60,7 @@ fn create_test_case(suite_name: &str, report: &CaseReport, log: &LogArguments) -
     let mut case = TestCase::new(escape_controls(&report.name), status);
     case.set_classname(suite_name).set_time(report.duration);
     if let Some(result) = &report.result {
-        let text = format_result(result, ScheduleSource::Log(log));
-        case.set_system_out(escape_controls(&text));
+        case.set_system_out(escape_controls(result_text));
         let properties = [
             (
                 "submitter",

@@ -3,8 +3,10 @@
 pub mod execution;
 pub mod file;
 pub mod junit;
+pub mod spool;
 pub mod sweep;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use fleetcheck_job::{PropertyKind, RunResult, RunSpec, Verdict, Violation};
@@ -24,8 +26,17 @@ pub struct Case {
     pub point: sweep::Point,
     /// The expected or estimated number of states, or 0.
     pub estimated_states: u64,
-    pub spec: RunSpec,
+    /// The specification of the entry, without the constants of `point`.
+    pub entry_spec: Arc<RunSpec>,
     pub expectation: Expectation,
+}
+
+impl Case {
+    pub fn create_spec(&self) -> RunSpec {
+        let mut spec = RunSpec::clone(&self.entry_spec);
+        spec.constants.extend(self.point.constants.clone());
+        spec
+    }
 }
 
 /// What the result of a case must be. `None` accepts any value.
@@ -130,8 +141,15 @@ impl Expectation {
             compare_field("states", self.states.map(u128::from), Some(result.states)),
             compare_field("depth", self.depth, result.depth),
         ];
+        // The walks of a stopped search give only an upper bound on the length of its violation.
+        let is_undecided =
+            self.walks.is_none() && result.simulation.is_some() && self.length <= length;
         match differences.into_iter().flatten().join("; ") {
             text if text.is_empty() => (CaseStatus::Passed, headline),
+            text if is_undecided => (
+                CaseStatus::Incomplete,
+                format!("the search did not finish, and a random walk differs: {text}. {headline}"),
+            ),
             text => (CaseStatus::Failed, format!("{text}. {headline}")),
         }
     }

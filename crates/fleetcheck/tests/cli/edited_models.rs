@@ -357,3 +357,28 @@ fn rules_that_exchange_their_steps_among_many_instances_are_not_harmless() {
     let sandbox = Sandbox::new(format!("{COUNTERS}{rules} invariant \"few\" a < 2;"));
     assert_outcomes(&sandbox, "model.m", &[(&rules, &exchanged, "undecided")]);
 }
+
+#[test]
+fn unnamed_declarations_are_found_after_a_swap() {
+    for (first, second, rest) in [
+        (
+            "rule a < 2 ==> /* rule 1 */ a := a + 1; end;",
+            "rule b < 2 ==> b := b + 1; end;",
+            "invariant a < 2;",
+        ),
+        (
+            "liveness a = 0 leadsto a = 2;",
+            "liveness a = 1;",
+            "fair rule a := 1 - a; end;",
+        ),
+        (
+            "ruleset i: 0..1 do rule a := 2; end; end;",
+            "ruleset k: 0..1 do rule a := 2; end; end;",
+            "invariant a < 2;",
+        ),
+    ] {
+        let (original, swapped) = (format!("{first}{second}"), format!("{second}{first}"));
+        let sandbox = Sandbox::new(format!("{COUNTERS}{original}{rest}"));
+        assert_outcomes(&sandbox, "model.m", &[(&original, &swapped, "reproduced")]);
+    }
+}

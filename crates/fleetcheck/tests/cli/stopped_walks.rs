@@ -125,3 +125,21 @@ fn suite_keeps_what_a_time_slice_found() {
     assert_eq!(runs[2]["status"], "failed");
     assert_eq!(runs[2]["result"]["saved"], true);
 }
+
+#[test]
+fn the_walk_of_a_stopped_search_does_not_fail_an_expected_length() {
+    for (length, expected_status) in [(199, "incomplete"), (9999, "failed")] {
+        let sandbox = Sandbox::new(crate::simulation::DEEP_COUNTER);
+        let entry =
+            format!("name = 'deep'\nmodel = 'model.m'\nverdict = 'violation'\nlength = {length}");
+        sandbox.write_file("suite.toml", format!("version = 1\n[[run]]\n{entry}"));
+        sandbox.set_breakpoint("exploring", 3);
+        let mut child = sandbox
+            .spawn_piped("suite suite.toml --threads 1 --space flat --memory-limit 1GiB --json");
+        read_after_marker(child.stderr.take().unwrap(), "A random walk found");
+        assert_eq!(
+            terminate_child(child).parse_json()["status"],
+            expected_status
+        );
+    }
+}

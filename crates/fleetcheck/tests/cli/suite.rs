@@ -1,7 +1,9 @@
 //! `suite` and `init`.
 
 use crate::dashboard::{CLUSTER, start_cluster};
-use crate::support::{COUNTER, OUTBOX, Sandbox, assert_contains, encode_for_windows};
+use crate::support::{
+    COUNTER, ChildGuard, OUTBOX, Sandbox, assert_contains, encode_for_windows, wait_until,
+};
 
 const SUITE: &str = r#"
 version = 1
@@ -258,5 +260,44 @@ fn only_small_bounds_may_miss_a_cover_and_only_if_the_entry_says_so() {
     ] {
         sandbox.write_file("suite.toml", suite);
         assert_contains(&sandbox.run_command("suite suite.toml", 2).stderr, cause);
+    }
+}
+
+#[test]
+fn finished_runs_and_queued_models_leave_the_memory_to_the_current_run() {
+    let comment = format!("-- {}\n", "x".repeat(3 << 20));
+    for (step_count, comment) in [(300, ""), (1, &*comment)] {
+        let sandbox = Sandbox::new(format!(
+            "{comment}const N: 0; var counts: array[1..50] of 0..300;
+            startstate clear counts; end;
+            rule for i: 1..50 do counts[i] := counts[i] + 1; end; end;
+            invariant counts[1] < {step_count};"
+        ));
+        let sweep = format!("sweep = {{ N = {:?} }}", Vec::from_iter(0..50));
+        let entry = format!("name = 'wide'\nmodel = 'model.m'\nverdict = 'violation'\n{sweep}");
+        sandbox.write_file("suite.toml", format!("version = 1\n[[run]]\n{entry}"));
+        sandbox.run_command(
+            "suite suite.toml --threads 1 --memory-limit 128MiB --junit junit.xml",
+            0,
+        );
+        let last_change = format!("counts[50]: {}", step_count - 1);
+        assert!(sandbox.read_file("junit.xml").matches(&last_change).count() >= 50);
+    }
+}
+
+#[test]
+fn a_deadline_ends_the_wait_for_the_lock_of_the_local_log() {
+    let sandbox = Sandbox::new(COUNTER);
+    std::fs::create_dir(sandbox.get_path("log")).unwrap();
+    let lock = std::fs::File::create(sandbox.get_path("log/runs.lock")).unwrap();
+    // A new log is first locked to save the run, and an existing one before the search.
+    for _ in 0..2 {
+        lock.lock().unwrap();
+        let mut child =
+            ChildGuard(sandbox.spawn_piped("check model.m --data-dir log --deadline 1s"));
+        wait_until(|| child.0.try_wait().unwrap().is_some());
+        assert_eq!(child.0.wait().unwrap().code(), Some(3));
+        lock.unlock().unwrap();
+        sandbox.run_command("check model.m --data-dir log", 0);
     }
 }

@@ -116,3 +116,46 @@ fn array_does_not_match_a_murphi_record() {
     validate_state(&sandbox, "model.m", r#"{"r": {"a": 1, "b": 2}}"#, 0);
     validate_state(&sandbox, "model.m", r#"{"r": [1, 2]}"#, 1);
 }
+
+#[test]
+fn an_action_has_the_steps_of_its_named_disjuncts() {
+    let sandbox = Sandbox::new("");
+    let body = r"VARIABLE n
+Init == n = 0
+Add(i) == n < 3 /\ n' = n + i
+Receive(i) == Add(2 * i) \/ (n = 3 /\ n' = 0)
+Next == Add(7) \/ \E i \in 1..2 : Receive(i)";
+    sandbox.write_module("Main", body);
+    sandbox.write_file("Main.cfg", "INIT Init NEXT Next");
+    for (rule, argument, value, options, expected_exit_code) in [
+        ("Receive", 1, 2, "", 0),
+        ("Receive", 2, 2, "", 1),
+        ("Receive", 7, 7, "", 1),
+        ("Add", 7, 9, "", 1),
+        ("Add", 7, 9, "--unlogged Receive", 0),
+    ] {
+        let line =
+            serde_json::json!({"rule": rule, "parameters": {"i": argument}, "state": {"n": value}});
+        sandbox.write_file("log.ndjson", format!("{line}\n"));
+        sandbox.run_command(
+            &format!("validate Main.tla log.ndjson {options}"),
+            expected_exit_code,
+        );
+    }
+}
+
+#[test]
+fn a_start_state_and_a_rule_may_share_a_name() {
+    let sandbox = Sandbox::new(
+        r#"var n: 0..9; startstate "reset" n := 0; end;
+        rule "reset" n > 0 ==> n := 5; end; rule "add" n := n + 1; end;"#,
+    );
+    for (value, expected_exit_code) in [(0, 0), (5, 0), (1, 1)] {
+        let last_line = serde_json::json!({"rule": "reset", "state": {"n": value}});
+        sandbox.write_file(
+            "log.ndjson",
+            format!("{{\"rule\": \"reset\"}}\n{{\"rule\": \"add\"}}\n{last_line}\n"),
+        );
+        sandbox.run_command("validate model.m log.ndjson", expected_exit_code);
+    }
+}

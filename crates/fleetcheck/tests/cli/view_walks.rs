@@ -7,8 +7,8 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::local_cluster::{CLUSTER, TestCluster};
-use crate::support::{COUNTER, Output, Sandbox};
+use crate::local_cluster::TestCluster;
+use crate::support::{COUNTER, Output, Sandbox, assert_contains, wait_until};
 
 const MODULE: &str = r"---- MODULE Hide ----
 EXTENDS Naturals
@@ -26,13 +26,19 @@ Inv == hidden < 3
 /// Exceeds the age of a check at which its walks start.
 const PAUSE: Duration = Duration::from_secs(3);
 
-/// Checks `size`^3 states, and holds the search for `pause` before its end.
-fn check_module(size: u32, options: &str, pause: Duration) -> Value {
+/// Writes [`MODULE`] with `size`^3 states, and sets a breakpoint before the end of its search.
+fn create_finite_sandbox(size: u32) -> Sandbox {
     let sandbox = Sandbox::new(COUNTER);
     sandbox.write_file("Hide.tla", MODULE);
     let config = format!("INIT Init NEXT Next INVARIANT Inv VIEW View CONSTANT N = {size}");
     sandbox.write_file("Hide.cfg", config);
     sandbox.set_breakpoint("auditing", 0);
+    sandbox
+}
+
+/// Checks `size`^3 states, and holds the search for `pause` before its end.
+fn check_module(size: u32, options: &str, pause: Duration) -> Value {
+    let sandbox = create_finite_sandbox(size);
     let mut command = sandbox.create_command(&format!("check Hide.tla --json {options}"));
     let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
     sandbox.wait_for_hits(1, || child.try_wait().unwrap().is_some());
@@ -116,76 +122,120 @@ Asymmetric == Low \/ owner = CHOOSE node \in Nodes : TRUE";
     sandbox.write_module("Endless", body);
     let config = format!("INIT Init NEXT Next CONSTANT Nodes = {{a, b}} {declarations}");
     sandbox.write_file("Endless.cfg", config);
-    sandbox.write_file("endless-walks", "");
     sandbox.set_breakpoint("exploring", 3);
     sandbox
 }
 
 const ENDLESS_CHECK: &str = "check Endless.tla --threads 1 --memory-limit 1GiB --json";
 
-/// Starts the check, and returns once its search waits at the breakpoint.
-fn start_endless_check(sandbox: &Sandbox, options: &str) -> Child {
-    let mut command = sandbox.create_command(&format!("{ENDLESS_CHECK} {options}"));
+/// Starts the command `arguments`. Returns once its search waits at the breakpoint and its walks have a violation.
+fn start_check(sandbox: &Sandbox, arguments: &str) -> Child {
+    let mut command = sandbox.create_command(&format!("{arguments} --deadline 300s"));
+    command.env("FLEETCHECK_LOG", "fleetcheck::progress=debug");
     let command = command.stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().unwrap();
     sandbox.wait_for_hits(1, || child.try_wait().unwrap().is_some());
+    let mut lines = BufReader::with_capacity(1, child.stderr.as_mut().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("the random walks have a violation")));
     child
 }
 
-fn assert_saved_walk_violation(child: Child) {
+/// Interrupts the check once its walks have a violation, which must become the verdict. Returns whether it was announced.
+fn interrupt_endless_check(declarations: &str, options: &str) -> bool {
+    let sandbox = create_endless_sandbox(declarations);
+    let child = start_check(&sandbox, &format!("{ENDLESS_CHECK} {options}"));
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
     let output = Output::from(child.wait_with_output().unwrap());
     assert_eq!(output.exit_code, 1, "{output:?}");
     assert_eq!(output.parse_json()["saved"], true);
     assert_eq!(output.parse_json()["violation"]["is_shortest"], false);
+    output.stderr.contains("A random walk found a violation")
 }
 
 #[test]
-fn walks_follow_an_interrupted_search() {
+fn an_interrupted_search_has_the_violation_of_its_walks() {
     for (declarations, options) in [
         ("VIEW View INVARIANT Low", ""),
         ("VIEW View INVARIANT Low", "--local-cluster 1"),
         ("SYMMETRY Swaps INVARIANT Asymmetric", ""),
         ("SYMMETRY Swaps INVARIANT Defined", ""),
     ] {
-        let sandbox = create_endless_sandbox(declarations);
-        let child = start_endless_check(&sandbox, options);
-        std::thread::sleep(PAUSE);
-        kill_process(Pid::from_child(&child), Signal::INT).unwrap();
-        assert_saved_walk_violation(child);
+        interrupt_endless_check(declarations, options);
     }
 }
 
 #[test]
-fn a_cluster_takes_walks_after_the_deadline_of_a_search() {
+fn a_finished_search_keeps_its_verdict_and_names_the_hidden_violation() {
+    for options in ["", "--local-cluster 1"] {
+        let sandbox = create_finite_sandbox(5);
+        let arguments = format!("check Hide.tla --json --threads 1 --memory-limit 1GiB {options}");
+        let child = start_check(&sandbox, &arguments);
+        sandbox.remove_breakpoint();
+        let output = Output::from(child.wait_with_output().unwrap());
+        assert_eq!(output.exit_code, 0, "{output:?}");
+        assert!(!output.stderr.contains("A random walk found"), "{output:?}");
+        assert_contains(
+            &output.parse_json()["warnings"].to_string(),
+            "hides a violation",
+        );
+    }
+}
+
+/// Submits `file_name`, and returns the id of its run once the leader has a violation of its walks.
+fn submit_check(cluster: &TestCluster, file_name: &str) -> u64 {
+    let run_id = cluster.submit_model(file_name);
+    wait_until(|| {
+        (cluster.get_status().live.get_progress(run_id)).is_some_and(|it| it.walks.is_some())
+    });
+    let status = cluster.run_command(&format!("status {run_id}"), 3);
+    assert_ne!(status["has_unconfirmed_violation"], true);
+    run_id
+}
+
+#[test]
+fn the_run_of_a_cancelled_search_has_the_violation_of_its_walks() {
     let sandbox = create_endless_sandbox("VIEW View INVARIANT Low");
     let cluster = TestCluster::start(&sandbox, 1);
+    let run_id = submit_check(&cluster, "Endless.tla");
+    cluster.cancel_run(run_id);
+    let result = cluster.wait_for_result(run_id, 1);
+    assert_eq!(result["saved"], true);
+    assert!(result["states"].as_u64() > Some(0), "{result}");
+    assert_eq!(cluster.run_command("runs", 0)[0]["phase"], "violation");
+}
+
+#[test]
+fn a_logged_provisional_violation_does_not_change_the_verdict_of_a_finished_search() {
+    let sandbox = create_finite_sandbox(5);
+    let cluster = TestCluster::start(&sandbox, 1);
+    let run_id = submit_check(&cluster, "Hide.tla");
+    sandbox.remove_breakpoint();
+    let result = cluster.wait_for_result(run_id, 0);
+    assert_eq!(result["warnings"].as_array().unwrap().len(), 1, "{result}");
+    assert_eq!(cluster.run_command("runs", 0)[0]["phase"], "verified");
+}
+
+#[test]
+fn the_deadline_of_a_search_on_a_cluster_saves_the_violation_of_its_walks() {
+    let sandbox = create_endless_sandbox("VIEW View INVARIANT Low");
+    let cluster = TestCluster::start(&sandbox, 2);
     let result = cluster.run_command("check Endless.tla --deadline 15s", 1);
-    let saved_result = cluster.wait_for_result(result["run_id"].as_u64().unwrap(), 1);
-    assert_eq!(saved_result["violation"], result["violation"]);
+    assert_eq!(
+        cluster.wait_for_result(1, 1)["violation"],
+        result["violation"]
+    );
     assert!(result["states"].as_u64() > Some(0), "{result}");
     assert!(result["elapsed_seconds"].as_f64() > Some(14.0), "{result}");
 }
 
 #[test]
-#[should_panic(expected = "the run of the search lacks the violation")]
-fn known_issue_the_run_of_a_search_has_the_violation_of_its_final_walks() {
-    let sandbox = create_endless_sandbox("VIEW View INVARIANT Low");
-    let cluster = TestCluster::start(&sandbox, 1);
-    cluster.run_command("check Endless.tla --deadline 15s", 1);
-    let mut command = sandbox.create_command(&format!("wait 1 {CLUSTER} --json"));
-    let result = Output::from(command.output().unwrap()).parse_json();
-    assert!(
-        result["verdict"] == "violation",
-        "the run of the search lacks the violation"
-    );
+fn walks_run_beside_a_search_whose_symmetry_is_proved() {
+    assert!(interrupt_endless_check("SYMMETRY Swaps INVARIANT Low", ""));
 }
 
 #[test]
-fn walks_run_beside_a_search_whose_symmetry_is_proved() {
-    let sandbox = create_endless_sandbox("SYMMETRY Swaps INVARIANT Low");
-    let mut child = start_endless_check(&sandbox, "--deadline 120s");
-    let mut lines = BufReader::new(child.stderr.as_mut().unwrap()).lines();
-    assert!(lines.any(|line| line.unwrap().contains("A random walk found a violation")));
-    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
-    assert_saved_walk_violation(child);
+#[should_panic(expected = "the violation was not announced")]
+fn known_issue_a_violation_under_a_view_is_announced() {
+    let is_announced = interrupt_endless_check("VIEW View INVARIANT Low", "");
+    assert!(is_announced, "the violation was not announced");
 }

@@ -112,7 +112,11 @@ pub(crate) fn replay_schedule(
         walk = Walk::new(interpreter, &catalogs, walk.goal);
         result = run_schedule(&mut walk, schedule, options);
     }
-    report.trace = walk.path.create_trace(interpreter);
+    let Some(trace) = walk.path.create_trace(interpreter) else {
+        report.message = "undecided: interrupted".to_owned();
+        return report;
+    };
+    report.trace = trace;
     let unresolved = find_unresolved_step(&catalogs, schedule);
     let other_finding = walk.other_finding.take();
     let mut ambiguity = (walk.ambiguity.take()).or_else(|| find_ambiguity(&catalogs, schedule));
@@ -182,7 +186,7 @@ pub(crate) fn create_trace(
     let mut steps = std::iter::once(&schedule.start_state).chain(&schedule.steps);
     match steps.try_for_each(|step| walk.run_step(step)) {
         Err(Halt::Blocked(reason) | Halt::Undecided(reason)) => Err(reason),
-        _ => Ok(walk.path.create_trace(interpreter)),
+        _ => Ok(walk.path.create_trace(interpreter).ok_or("interrupted")?),
     }
 }
 

@@ -39,9 +39,13 @@ impl<State> Path<State> {
         self.steps.len().saturating_sub(1)
     }
 
-    pub fn create_trace(&self, interpreter: &impl Interpreter<State = State>) -> Vec<TraceStep> {
+    /// Returns `None` if the interpreter is stopped, as it is at the memory limit.
+    pub fn create_trace(
+        &self,
+        interpreter: &impl Interpreter<State = State>,
+    ) -> Option<Vec<TraceStep>> {
         let outline = interpreter.get_outline();
-        let changes = self.list_changes(interpreter).into_iter();
+        let changes = self.list_changes(interpreter)?.into_iter();
         let changes = changes.chain(std::iter::repeat(Vec::new()));
         let steps = self.steps.iter().zip(changes).enumerate();
         let steps = steps.map(|(index, (step, changes))| {
@@ -61,11 +65,14 @@ impl<State> Path<State> {
                 changes,
             }
         });
-        steps.collect()
+        Some(steps.collect())
     }
 
     /// Lists the changed fields of each state. All states are split into the same fields.
-    fn list_changes(&self, interpreter: &impl Interpreter<State = State>) -> Vec<Vec<Change>> {
+    fn list_changes(
+        &self,
+        interpreter: &impl Interpreter<State = State>,
+    ) -> Option<Vec<Vec<Change>>> {
         let outline = interpreter.get_outline();
         let names: Vec<Arc<str>> = outline
             .variables
@@ -125,7 +132,7 @@ impl<State> Path<State> {
                 });
             });
             previous = Some(value);
-            changes
+            (!interpreter.is_stopped()).then_some(changes)
         });
         lists.collect()
     }

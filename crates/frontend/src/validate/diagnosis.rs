@@ -18,14 +18,12 @@ pub(super) fn list_candidates<'s, I: Interpreter<State: 's>>(
     states: impl Iterator<Item = &'s I::State>,
 ) -> Vec<Candidate> {
     let outline = interpreter.get_outline();
-    let declarations = if event.is_start {
-        &outline.start_states
-    } else {
-        &outline.rules
-    };
     let mut candidates = IndexMap::new();
     let mut examine = |source: Option<&I::State>, index: usize, firing: Firing<I::State>| {
-        let declaration = &declarations[index];
+        let declaration = match source {
+            None => &outline.start_states[index],
+            Some(_) => &outline.rules[index],
+        };
         let (mut location, mut conjunct) = (declaration.location.clone(), None);
         let (progress, cause) = match firing.effect {
             Effect::Disabled => match source
@@ -64,8 +62,8 @@ pub(super) fn list_candidates<'s, I: Interpreter<State: 's>>(
             *best = (progress, candidate);
         }
     };
-    let sources = states.take(MAX_EXAMINED_STATES).map(Some).collect();
-    for source in if event.is_start { vec![None] } else { sources } {
+    let sources = states.take(MAX_EXAMINED_STATES).map(Some);
+    for source in sources.chain(event.has_start_state().then_some(None)) {
         event.visit_firings(interpreter, source, |index, firing| {
             examine(source, index, firing)
         });

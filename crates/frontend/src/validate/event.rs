@@ -10,8 +10,9 @@ use crate::catalog::Catalogs;
 use crate::{Firing, Interpreter, Notation, Outline, Selector, Value, format_path};
 
 pub(super) struct Event<'a> {
-    /// Whether `actions` are start states, with which a new behaviour begins.
+    /// Whether all `actions` are start states, with which a new behaviour begins.
     pub is_start: bool,
+    has_rule_name: bool,
     actions: Vec<Action<'a>>,
     /// The line names no step, so the state may have stayed as it was.
     pub may_stutter: bool,
@@ -34,6 +35,7 @@ impl PartialEq for Field<'_> {
 
 /// A declaration whose instances may explain an event.
 struct Action<'a> {
+    is_start: bool,
     declaration: usize,
     /// As [`Interpreter::fire_declaration`] takes it.
     selection: Vec<Option<usize>>,
@@ -46,25 +48,18 @@ pub(super) struct Names<'m> {
     outline: &'m Outline,
     catalogs: Catalogs<'m>,
     variables: FxHashMap<&'m str, usize>,
-    /// Whether a name is one of start states, and the declarations that have it.
-    declarations: FxHashMap<&'m str, (bool, Vec<usize>)>,
+    /// The start states and the rules that have a name.
+    declarations: FxHashMap<&'m str, [Vec<usize>; 2]>,
     pub all_rules: Vec<usize>,
 }
 
 impl<'m> Names<'m> {
     pub fn new(outline: &'m Outline) -> Self {
-        let mut declarations = FxHashMap::default();
-        for (is_start, list) in [(true, &outline.start_states), (false, &outline.rules)] {
-            let groups = list
-                .iter()
-                .map(|declaration| &*declaration.name)
-                .zip(0..)
-                .into_group_map();
-            declarations.extend(
-                groups
-                    .into_iter()
-                    .map(|(name, indexes)| (name, (is_start, indexes))),
-            );
+        let mut declarations = FxHashMap::<_, [Vec<usize>; 2]>::default();
+        for (kind, list) in [&outline.start_states, &outline.rules].iter().enumerate() {
+            for (index, declaration) in list.iter().enumerate() {
+                declarations.entry(&*declaration.name).or_default()[kind].push(index);
+            }
         }
         Self {
             outline,
@@ -80,15 +75,15 @@ impl<'m> Names<'m> {
         }
     }
 
-    /// Returns whether `name` is one of start states, and the declarations that have it.
-    pub fn find_declarations(&self, name: &str) -> Result<(bool, &[usize]), String> {
-        let (is_start, indexes) = self.declarations.get(name).ok_or_else(|| {
+    /// Returns the indexes of the start states and of the rules that have `name`.
+    pub fn find_declarations(&self, name: &str) -> Result<(&[usize], &[usize]), String> {
+        let [start_states, rules] = self.declarations.get(name).ok_or_else(|| {
             format!(
                 "the model has no rule {name:?}{}",
                 suggest_name(name, self.declarations.keys())
             )
         })?;
-        Ok((*is_start, indexes))
+        Ok((start_states, rules))
     }
 
     /// Refuses a key that resembles one which `line` lacks, and that has a value for that one.
@@ -124,14 +119,15 @@ impl<'m> Names<'m> {
         );
         let rule = line.rule.as_ref().map(Tape::get_root);
         let has_parameters = parameters.clone().next().is_some();
-        let (is_start, declarations) = match rule.map(|rule| (rule, rule.get_kind())) {
+        let (start_states, rules) = match rule.map(|rule| (rule, rule.get_kind())) {
             Some((_, Kind::Text(name))) => self.find_declarations(name)?,
             Some((rule, _)) => return Err(format!("\"rule\" is {rule}, expected a string")),
             None if !has_parameters && state.clone().next().is_none() => return Ok(None),
-            None => (false, &self.all_rules[..]),
+            None => (&[][..], &self.all_rules[..]),
         };
-        let actions = (declarations.iter())
-            .filter_map(|&declaration| {
+        let actions = (start_states.iter().map(|&it| (true, it)))
+            .chain(rules.iter().map(|&it| (false, it)))
+            .filter_map(|(is_start, declaration)| {
                 self.resolve_action(is_start, declaration, parameters.clone())
             })
             .collect_vec();
@@ -143,7 +139,8 @@ impl<'m> Names<'m> {
             return Err(format!("{subject} the parameters {keys:?}"));
         }
         Ok(Some(Event {
-            is_start,
+            is_start: rules.is_empty() && rule.is_some(),
+            has_rule_name: rule.is_some(),
             actions,
             may_stutter: rule.is_none() && !has_parameters,
             fields: self.resolve_fields(state)?,
@@ -183,6 +180,7 @@ impl<'m> Names<'m> {
         let catalog = self.catalogs.get_step_catalog(usize::from(!is_start));
         let keys = catalog.get_parameter_keys(declaration);
         let mut action = Action {
+            is_start,
             declaration,
             selection: vec![None; keys.len()],
             parameters: Vec::new(),
@@ -234,7 +232,11 @@ impl<'a> Event<'a> {
         mut visit: impl FnMut(usize, Firing<I::State>),
     ) {
         let notation = interpreter.get_outline().notation;
-        for action in &self.actions {
+        for action in self
+            .actions
+            .iter()
+            .filter(|it| it.is_start == source.is_none())
+        {
             let has_arguments = |arguments: &[Value]| {
                 action.parameters.iter().all(|&(position, pattern)| {
                     (arguments.get(position))
@@ -245,11 +247,16 @@ impl<'a> Event<'a> {
                 action.declaration,
                 &action.selection,
                 &has_arguments,
+                self.has_rule_name,
                 source,
             ) {
                 visit(action.declaration, firing);
             }
         }
+    }
+
+    pub fn has_start_state(&self) -> bool {
+        self.actions.iter().any(|action| action.is_start)
     }
 
     /// Counts the variables of which the event gives at least a part.

@@ -189,7 +189,7 @@ fn list_unlogged_rules(
             .find_declarations(name)
             .map_err(ValidationError::UnloggedRule)?
         {
-            (false, declarations) => rules.extend(declarations),
+            (_, declarations @ [_, ..]) => rules.extend(declarations),
             _ => {
                 return Err(ValidationError::UnloggedRule(format!(
                     "{name:?} is a start state"

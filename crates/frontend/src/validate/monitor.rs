@@ -191,7 +191,7 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
             }
         };
         let sources = old_states.iter().map(|(state, &cost)| (Some(state), cost));
-        for (source, cost) in sources.chain(event.is_start.then_some((None, 0))) {
+        for (source, cost) in sources.chain(event.has_start_state().then_some((None, 0))) {
             if let Some(state) = source.filter(|_| event.may_stutter) {
                 add_successor(self, state.clone(), cost);
             }
@@ -257,8 +257,12 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
 
     fn list_unlogged_successors(&mut self, index: usize) -> Vec<I::State> {
         let state = self.states.get_index(index).map(|(state, _)| state);
+        let includes_nested = !self.options.unlogged_rules.is_empty();
         (self.unlogged_rules.iter())
-            .flat_map(|&rule| self.interpreter.fire_declaration(rule, &[], state))
+            .flat_map(|&rule| {
+                self.interpreter
+                    .fire_instances(rule, &[], &|_| true, includes_nested, state)
+            })
             .filter_map(|firing| self.losses.take_successor(firing))
             .collect()
     }

@@ -125,6 +125,7 @@ impl Checker<'_> {
             name: name
                 .clone()
                 .unwrap_or_else(|| format!("{kind} {}", index + 1)),
+            has_generated_name: name.is_none(),
             parameters: self.context.parameters.clone(),
             aliases: self.context.aliases.clone(),
             span,

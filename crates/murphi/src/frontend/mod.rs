@@ -131,6 +131,7 @@ fn create_outline(model: &TypedModel, variables: Vec<String>) -> Outline {
         model
             .find_cover_property(id)
             .map_or_else(describe_statement, |property| Declaration {
+                has_generated_name: property.header.has_generated_name,
                 parameters: describe_property(property).parameters,
                 ..describe_statement()
             })
@@ -189,6 +190,7 @@ fn describe_header(model: &TypedModel, header: &Header) -> Declaration {
         }
     };
     Declaration {
+        has_generated_name: header.has_generated_name,
         parameters: header.parameters.iter().map(describe_parameter).collect(),
         ..describe_span(model, &header.name, header.span)
     }

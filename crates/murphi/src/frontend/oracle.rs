@@ -165,6 +165,12 @@ impl frontend::Interpreter for MurphiInterpreter<'_> {
         &self.source.outline
     }
 
+    fn is_stopped(&self) -> bool {
+        self.interpreter
+            .stop
+            .load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     fn get_properties(&self) -> &[frontend::Property] {
         &self.properties
     }

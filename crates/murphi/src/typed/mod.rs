@@ -159,6 +159,7 @@ pub struct Function {
 pub struct Header {
     /// The quoted name, or else the kind and the 1-based index within the kind, such as `rule 3`.
     pub name: String,
+    pub has_generated_name: bool,
     /// Parameters of the enclosing rulesets, outermost first.
     pub parameters: Vec<RulesetParameter>,
     /// Enclosing aliases, outermost first. They are bound once, after the parameters and before

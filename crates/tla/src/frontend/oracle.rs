@@ -170,6 +170,7 @@ impl<'a> TlaOracle<'a> {
         &self,
         declaration: usize,
         is_selected: &dyn Fn(&[Value]) -> bool,
+        includes_nested: bool,
         state: Option<&[Value]>,
     ) -> Vec<(Vec<Value>, Result<Vec<State>>)> {
         if let (Some(state), Some(behavior)) = (state, &self.specification.behavior) {
@@ -177,6 +178,7 @@ impl<'a> TlaOracle<'a> {
                 &behavior.next,
                 self.checked.actions[declaration],
                 is_selected,
+                includes_nested,
                 state,
             );
         }
@@ -209,7 +211,7 @@ impl<'a> TlaOracle<'a> {
         };
         let declaration_count = state.map_or(1, |_| self.checked.actions.len());
         let outcomes =
-            (0..declaration_count).flat_map(|it| self.list_outcomes(it, &|_| true, state));
+            (0..declaration_count).flat_map(|it| self.list_outcomes(it, &|_| true, false, state));
         let (successors, failures): (Vec<_>, Vec<_>) =
             outcomes.map(|(_, it)| it).partition_result();
         for successor in successors.iter().flatten().map(Vec::as_slice).chain(state) {
@@ -228,6 +230,10 @@ impl neutral::Interpreter for TlaOracle<'_> {
 
     fn get_outline(&self) -> &Outline {
         &self.checked.outline
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.interpreter.is_stopped()
     }
 
     fn get_properties(&self) -> &[Property] {
@@ -249,7 +255,7 @@ impl neutral::Interpreter for TlaOracle<'_> {
         selection: &[Option<usize>],
         state: Option<&State>,
     ) -> Vec<Firing<State>> {
-        self.fire_instances(declaration, selection, &|_| true, state)
+        self.fire_instances(declaration, selection, &|_| true, false, state)
     }
 
     fn fire_instances(
@@ -257,13 +263,16 @@ impl neutral::Interpreter for TlaOracle<'_> {
         declaration: usize,
         _: &[Option<usize>],
         is_selected: &dyn Fn(&[neutral::Value]) -> bool,
+        includes_nested: bool,
         state: Option<&State>,
     ) -> Vec<Firing<State>> {
         let is_selected =
             |arguments: &[Value]| is_selected(&arguments.iter().map(export_value).collect_vec());
         let state = state.map(Vec::as_slice);
         let mut instances = IndexMap::<_, Vec<Result<State>>, FxBuildHasher>::default();
-        for (arguments, outcome) in self.list_outcomes(declaration, &is_selected, state) {
+        for (arguments, outcome) in
+            self.list_outcomes(declaration, &is_selected, includes_nested, state)
+        {
             instances
                 .entry(arguments)
                 .or_default()

@@ -208,7 +208,7 @@ impl<'a> Interpreter<'a> {
     fn visit_steps(
         &self,
         action: &Expr,
-        selection: Option<ActionId>,
+        selection: Option<steps::ActionSelection>,
         state: &[Value],
         visit: steps::StepVisitor,
     ) -> Result<()> {
@@ -225,6 +225,10 @@ impl<'a> Interpreter<'a> {
         )
     }
 
+    pub fn is_stopped(&self) -> bool {
+        self.stop.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Lists the actions of `next` in source order.
     pub fn list_actions(specification: &Specification, next: &Expr) -> Vec<ActionId> {
         steps::list_actions(specification, next, None)
@@ -236,12 +240,16 @@ impl<'a> Interpreter<'a> {
         next: &Expr,
         action: ActionId,
         is_selected: &dyn Fn(&[Value]) -> bool,
+        includes_nested: bool,
         state: &[Value],
     ) -> Vec<(Vec<Value>, Result<Vec<State>>)> {
         let mut outcomes = Vec::new();
         let result = self.visit_steps(
             next,
-            Some(action),
+            Some(steps::ActionSelection {
+                action,
+                includes_nested,
+            }),
             state,
             &mut |label, formula, environment| {
                 if !is_selected(&label.arguments) {
@@ -276,7 +284,10 @@ impl<'a> Interpreter<'a> {
         let selection = Some(instance.action);
         let result = self.visit_steps(
             next,
-            selection,
+            selection.map(|action| steps::ActionSelection {
+                action,
+                includes_nested: false,
+            }),
             state,
             &mut |label, formula, environment| {
                 if label == instance {

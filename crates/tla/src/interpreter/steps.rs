@@ -99,17 +99,29 @@ fn has_action(
 /// Receives a whole step's formula with its label. Returns true to stop.
 pub type StepVisitor<'a> = &'a mut dyn FnMut(&ActionLabel, &Expr, Environment) -> Result<bool>;
 
+#[derive(Clone, Copy)]
+pub struct ActionSelection {
+    pub action: ActionId,
+    /// Whether the steps of its named disjuncts count as its own.
+    pub includes_nested: bool,
+}
+
 /// Visits the steps of `formula`, or only those of the action `selection`.
 pub fn visit_steps(
     formula: &Expr,
     label: &ActionLabel,
-    selection: Option<ActionId>,
+    selection: Option<ActionSelection>,
     environment: Environment,
     visit: StepVisitor,
 ) -> Result<bool> {
     let specification = environment.evaluator.specification;
     let interpreter = environment.evaluator.interpreter;
-    if selection.is_some_and(|it| !has_action(interpreter, formula, label.action, it)) {
+    if selection.is_some_and(|it| it.includes_nested && it.action == label.action) {
+        return visit_steps(formula, label, None, environment, &mut |_, step, inner| {
+            visit(label, step, inner)
+        });
+    }
+    if selection.is_some_and(|it| !has_action(interpreter, formula, label.action, it.action)) {
         return Ok(false);
     }
     let Some((parts, action)) = split_formula(specification, formula, label.action) else {

@@ -8,6 +8,9 @@
   further ones up to 24 images.
 - **Rejected:** Summing over every permutation, of which there may be 524,288. Hashing the representative would depend on the layout, and cannot be
   done on sets of states. So in a larger group, sets of orbits that differ only in a relation among the undistinguished values still collide.
+- **Failed attempt:** Distinguishing all values of every group. On counters, that doubled the CPU time with 120 and with 720 permutations. With
+  40,320, no level was finished within 25 s. Each image also has its own table of all codes, which cannot spill. A higher limit would only move the collisions
+  to larger groups.
 - **Test:** `tla_results::different_orbits_have_different_digests_with_and_without_symmetry`.
 - **Cost:** One term per image and stored state. With 24 permutations, a check of 4.9 million small states took 71 s of CPU time instead of 51 s, in
   single runs on a busy machine. Digests under `SYMMETRY` differ from those of earlier versions.

@@ -288,3 +288,18 @@ Spec == x = 0 /\ [][Next]_x /\ WF_x(Next) /\ WF_x(x' = TRUE /\ x > 9)
 Recurs == []<>(x = 0)";
     create_sandbox(body, "SPECIFICATION Spec PROPERTY Recurs").run_command("check Main.tla", 0);
 }
+
+#[test]
+fn a_wide_universal_quantifier_in_an_action_needs_no_nesting() {
+    let body = r"VARIABLES x, y
+Values == 1..400
+Init == x = 0 /\ (\A i, j \in Values : i + j > x) /\ y = 0
+Next == /\ \A i \in Values : \A j \in Values : i > j \/ j > x \/ i < 9
+        /\ x' = (x + 1) % 3
+        /\ \A i, j \in Values : i + j >= x'
+        /\ y' = y
+IsSmall == x < 2";
+    let sandbox = create_sandbox(body, "INIT Init NEXT Next INVARIANT IsSmall");
+    let result = sandbox.run_command("check Main.tla --json", 1).parse_json();
+    assert_eq!(result["violation"]["length"], 2);
+}

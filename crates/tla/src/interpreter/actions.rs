@@ -193,7 +193,7 @@ fn solve_item(
 }
 
 /// Returns the state between the operands of `\cdot`. As in TLC, a variable that the first operand
-/// does not assign keeps its value.
+/// does not assign has no value.
 fn create_middle_state(environment: Environment) -> Vec<Option<Value>> {
     let variables = 0..environment.evaluator.specification.variables.len();
     (variables.map(|it| environment.context.next.get_variable(it).cloned())).collect()
@@ -236,31 +236,36 @@ fn solve_universal(
     let Some((bound, other_bounds)) = bounds.split_first() else {
         return solve_formula(body, environment, proceed);
     };
-    let Some(element) = sets[0].get(index) else {
-        return proceed(environment.context);
-    };
-    let (locals, values) = bound.pattern.match_value(element, bound.set.span)?;
-    let frame = Frame::bind_values(environment.scope, locals, values);
-    let solve_rest = &mut |context: &Context| {
-        solve_universal(
-            bounds,
-            sets,
-            index + 1,
-            body,
-            environment.with_context(context),
-            proceed,
-        )
-    };
-    environment.evaluator.run_nested(body.span, || {
-        solve_universal(
-            other_bounds,
-            &sets[1..],
-            0,
-            body,
-            environment.with_frame(&frame),
-            solve_rest,
-        )
-    })
+    let initial = environment.context;
+    for (index, element) in sets[0].iter().enumerate().skip(index) {
+        let (locals, values) = bound.pattern.match_value(element, bound.set.span)?;
+        let frame = Frame::bind_values(environment.scope, locals, values);
+        let mut solve_rest = |context: &Context| {
+            let environment = environment.with_context(context);
+            solve_universal(bounds, sets, index + 1, body, environment, proceed)
+        };
+        // A last solution that assigns nothing continues in this loop, so that a guard does not nest.
+        let mut has_pending_solution = false;
+        let result = environment.evaluator.run_nested(body.span, || {
+            let inner = environment.with_frame(&frame);
+            solve_universal(other_bounds, &sets[1..], 0, body, inner, &mut |context| {
+                if context.get_assignment_id() == initial.get_assignment_id() {
+                    has_pending_solution = true;
+                    return Ok(false);
+                }
+                Ok(
+                    std::mem::take(&mut has_pending_solution) && solve_rest(initial)?
+                        || solve_rest(context)?,
+                )
+            })
+        });
+        match result {
+            _ if !has_pending_solution => return result,
+            Ok(_) => {}
+            Err(error) => return solve_rest(initial)?.then_some(true).ok_or(error),
+        }
+    }
+    proceed(initial)
 }
 
 /// Returns the variable that `expression` denotes, if it is one of a partial state and unassigned.

@@ -15,6 +15,7 @@ mod progress;
 mod runner;
 mod suite;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -22,8 +23,21 @@ use clap::Parser;
 #[global_allocator]
 static ALLOCATOR: fleetcheck_engine::Allocator = fleetcheck_engine::Allocator;
 
+/// The kernel names a process `exe` if it was started through `/proc/self/exe`, as a node may restart itself.
+fn restore_process_name() -> std::io::Result<()> {
+    const NAME_PATH: &str = "/proc/self/comm";
+    let program = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    match program.file_name() {
+        Some(name) if std::fs::read(NAME_PATH)? == b"exe\n" => {
+            std::fs::write(NAME_PATH, name.as_encoded_bytes())
+        }
+        _ => Ok(()),
+    }
+}
+
 fn main() -> ExitCode {
     fleetcheck_engine::configure_process();
+    _ = restore_process_name();
     let command = commands::CommandLine::try_parse()
         .unwrap_or_else(|error| {
             if error.use_stderr() {

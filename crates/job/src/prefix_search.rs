@@ -3,6 +3,7 @@
 //! is known, which never happens in an unbounded model.
 
 use std::collections::HashSet;
+use std::hash::Hash;
 use std::sync::Arc;
 
 use fleetcheck_engine::{Counterexample, ViolationKind};
@@ -10,15 +11,18 @@ use fleetcheck_frontend::StopFlag;
 use fleetcheck_model::{
     CycleQuery, Expander, Expansion, Model, Outcome, PropertyKind, QueryKind, Stage, StateCondition,
 };
+use xxhash_rust::xxh3::Xxh3Default;
 
-/// Bound on the words of the successors that are generated, counted once per active stage.
-const MAX_WORD_COUNT: usize = 1 << 21;
-/// Bound on the number of those successors.
+/// Bound on the words of the states that wait for their expansion.
+const MAX_QUEUED_WORD_COUNT: usize = 1 << 21;
+/// Bound on the successors that are generated, counted once per active stage.
 const MAX_STEP_COUNT: usize = 1 << 18;
 
 /// A state that a path has reached in a stage of a query.
 struct Position {
-    state: Arc<[u64]>,
+    /// Empty after its expansion.
+    state: Box<[u64]>,
+    hash: u128,
     query: usize,
     stage: usize,
     /// The previous position, unless this is a start state.
@@ -32,8 +36,10 @@ struct PrefixSearch<'a> {
     expander: Box<dyn Expander>,
     /// In breadth-first order.
     positions: Vec<Position>,
-    visited: HashSet<(Arc<[u64]>, usize, usize)>,
+    /// The hash of the state, the query and the stage.
+    visited: HashSet<(u128, usize, usize)>,
     remaining_step_count: usize,
+    remaining_word_count: usize,
 }
 
 /// Why the search ends: with the index of a position that completes a query, or without a result.
@@ -52,15 +58,17 @@ pub fn find_violating_prefix(model: &Arc<dyn Model>, stop: &StopFlag) -> Option<
         expander: Arc::clone(model).create_expander(),
         positions: Vec::new(),
         visited: HashSet::new(),
-        remaining_step_count: MAX_STEP_COUNT.min(MAX_WORD_COUNT / description.word_count),
+        remaining_step_count: MAX_STEP_COUNT,
+        remaining_word_count: MAX_QUEUED_WORD_COUNT,
     };
     search.expander.set_stop_flag(stop.clone());
     let last = search.visit_positions(&**model, &indexes, stop).err()??;
-    let mut path = Vec::from_iter(std::iter::successors(
-        Some(&search.positions[last]),
-        |position| Some(&search.positions[position.parent?]),
-    ));
-    path.reverse();
+    let mut indexes = Vec::from_iter(std::iter::successors(Some(last), |&it| {
+        search.positions[it].parent
+    }));
+    indexes.reverse();
+    let states = search.recompute_states(&**model, &indexes)?;
+    let path = Vec::from_iter(indexes.iter().map(|&index| &search.positions[index]));
     Some(Counterexample {
         kind: ViolationKind::FairCycle {
             query: path[0].query as u32,
@@ -68,14 +76,36 @@ pub fn find_violating_prefix(model: &Arc<dyn Model>, stop: &StopFlag) -> Option<
         },
         start_state: path[0].origin,
         rules: path[1..].iter().map(|position| position.origin).collect(),
-        states: path
-            .iter()
-            .map(|position| position.state.to_vec())
-            .collect(),
+        states,
     })
 }
 
+fn hash_state(state: &[u64]) -> u128 {
+    let mut hasher = Xxh3Default::new();
+    state.hash(&mut hasher);
+    hasher.digest128()
+}
+
 impl PrefixSearch<'_> {
+    /// Returns the states of the path through the positions at `indexes`, unless the run is stopped.
+    fn recompute_states(&mut self, model: &dyn Model, indexes: &[usize]) -> Option<Vec<Vec<u64>>> {
+        let description = model.get_description();
+        let (mut covers, mut expansion) = (vec![0; description.covers.len()], Expansion::default());
+        let mut states = vec![vec![0; description.word_count]];
+        model.run_start_state(
+            self.positions[indexes[0]].origin as usize,
+            &mut states[0],
+            &mut covers,
+        );
+        for &index in &indexes[1..] {
+            (self.expander).expand_states(states.last()?, None, &mut expansion, &mut covers);
+            let mut successors = expansion.get_successors().chunks(description.word_count);
+            let state = successors.find(|it| hash_state(it) == self.positions[index].hash)?;
+            states.push(state.to_vec());
+        }
+        Some(states)
+    }
+
     fn visit_positions(
         &mut self,
         model: &dyn Model,
@@ -97,8 +127,13 @@ impl PrefixSearch<'_> {
             vec![0; description.step_predicate_count.div_ceil(64)],
         );
         for index in 0.. {
-            let position = self.positions.get(index).ok_or(None)?;
-            let (state, query, stage) = (position.state.clone(), position.query, position.stage);
+            let position = self.positions.get_mut(index).ok_or(None)?;
+            let (state, query, stage) = (
+                std::mem::take(&mut position.state),
+                position.query,
+                position.stage,
+            );
+            self.remaining_word_count += state.len();
             // A finite prefix has no invariants.
             let (required, next_stage) = match &self.queries[query].stages[stage] {
                 Stage::Step { required, .. } => (&required[..], stage + 1),
@@ -136,7 +171,7 @@ impl PrefixSearch<'_> {
         origin: u32,
     ) -> Result<(), End> {
         self.remaining_step_count = self.remaining_step_count.checked_sub(1).ok_or(None)?;
-        let state = Arc::<[u64]>::from(state);
+        let hash = hash_state(state);
         for stage in first_stage.. {
             let pattern = self.queries[query].stages.get(stage);
             if let Some(Stage::Test(condition)) = pattern {
@@ -144,7 +179,7 @@ impl PrefixSearch<'_> {
                     StateCondition::Predicate(index) => {
                         (self
                             .expander
-                            .evaluate_property(PropertyKind::Predicate, index, &state))
+                            .evaluate_property(PropertyKind::Predicate, index, state))
                         .map_err(|_| None)
                     }
                     _ => Err(None),
@@ -154,12 +189,16 @@ impl PrefixSearch<'_> {
                 }
                 break;
             }
-            if !self.visited.insert((state.clone(), query, stage)) {
+            if !self.visited.insert((hash, query, stage)) {
                 break;
             }
-            let state = state.clone();
+            self.remaining_word_count = self
+                .remaining_word_count
+                .checked_sub(state.len())
+                .ok_or(None)?;
             self.positions.push(Position {
-                state,
+                state: state.into(),
+                hash,
                 query,
                 stage,
                 parent,

@@ -104,6 +104,16 @@ impl Settings {
         Ok(settings)
     }
 
+    /// Returns the settings of the second search, if this one defers liveness to it.
+    pub fn create_liveness_settings(&self) -> Option<Self> {
+        self.defers_liveness.then(|| Self {
+            symmetry_off_reason: Some(CYCLE_REASON),
+            liveness_off_reason: None,
+            defers_liveness: false,
+            ..self.clone()
+        })
+    }
+
     pub fn checks_liveness(&self) -> bool {
         !self.liveness_kinds.is_empty() && self.liveness_off_reason.is_none()
     }

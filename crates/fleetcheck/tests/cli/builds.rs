@@ -1,6 +1,7 @@
 //! Nodes of different builds do not form one cluster.
 
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use crate::local_cluster::{CLUSTER, TestCluster};
@@ -46,4 +47,21 @@ fn a_node_of_another_build_is_refused_and_both_sides_name_the_mismatch() {
     cluster.restart_node(4);
     wait_until(|| cluster.get_status().members[4].is_current());
     assert_eq!(cluster.get_status().members[4].other_build, None);
+}
+
+#[test]
+fn a_process_that_starts_through_an_exe_link_has_the_name_of_its_program() {
+    let sandbox = Sandbox::new("");
+    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_fleetcheck"), sandbox.get_path("exe")).unwrap();
+    let mut command = Command::new(sandbox.get_path("exe"));
+    let process = ChildGuard(
+        command
+            .arg0("bin/fleetcheck")
+            .arg("--version")
+            .spawn()
+            .unwrap(),
+    );
+    let read_status = || std::fs::read_to_string(format!("/proc/{}/stat", process.0.id())).unwrap();
+    wait_until(|| read_status().contains(") Z "));
+    assert_contains(&read_status(), "(fleetcheck)");
 }

@@ -254,3 +254,37 @@ Agrees == <>[](\A index \in 2..6 : values[index] = values[1])
         sandbox.run_command(&format!("check Ring.tla {options}"), 0);
     }
 }
+
+#[test]
+fn a_finite_violation_is_found_in_an_unbounded_model_with_symmetry_or_wide_states() {
+    let sandbox = Sandbox::new("");
+    let module = r"---- MODULE Prefix ----
+EXTENDS Naturals, TLC
+CONSTANTS Width, Node
+VARIABLES x, y, table, owner
+Init == x = 0 /\ y = 0 /\ table = [index \in 1..Width |-> 0] /\ owner \in Node
+Next == /\ (x' = x + 1 /\ y' = y) \/ (y' = y + 1 /\ x' = x)
+        /\ table' = [index \in 1..Width |-> x' % 16]
+        /\ UNCHANGED owner
+Spec == Init /\ [][Next]_<<x, y, table, owner>>
+Stable == [](x = 250 => [](x = 250))
+Symmetry == Permutations(Node)
+====";
+    sandbox.write_file("Prefix.tla", module);
+    for constants in [
+        "Width = 1 Node = {a, b} SYMMETRY Symmetry",
+        "Width = 600 Node = {a}",
+    ] {
+        sandbox.write_file(
+            "Prefix.cfg",
+            format!("SPECIFICATION Spec PROPERTY Stable CONSTANTS {constants}"),
+        );
+        let options =
+            "--threads 1 --memory-limit 500MiB --deadline 100s --schedule-out prefix.json";
+        let result = sandbox
+            .run_command(&format!("check Prefix.tla {options} --json"), 1)
+            .parse_json();
+        assert_eq!(result["violation"]["length"], 251);
+        sandbox.run_command("replay Prefix.tla prefix.json", 1);
+    }
+}

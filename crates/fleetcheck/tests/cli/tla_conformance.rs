@@ -112,3 +112,9 @@ fn subexpressions_and_lazy_values_are_those_of_tlc() {
 fn fair_actions_fail_on_the_same_steps_as_in_tlc() {
     check_cases("fairness.txt");
 }
+
+#[test]
+#[should_panic(expected = "got verified")]
+fn known_issue_a_composition_leaves_the_same_variables_unassigned_as_in_tlc() {
+    check_cases("compositions.txt");
+}

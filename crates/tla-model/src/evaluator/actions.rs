@@ -134,9 +134,13 @@ fn run_composition(
         result
     };
     let run_second = |evaluator: &mut Evaluator| {
-        // As in TLC, a variable that the first operand does not assign has no value in the second.
+        // A variable that the first operand does not assign keeps its value.
         let assigned = std::mem::replace(&mut evaluator.primed, target.clone());
-        (evaluator.variables).copy_from_slice(&assigned[..source.len()]);
+        for (variable, &value) in evaluator.variables.iter_mut().zip(&assigned) {
+            if value != Value::NONE {
+                *variable = value;
+            }
+        }
         let result = run_action(
             evaluator,
             &operands[1],
@@ -208,8 +212,7 @@ fn keep_variables(
         return resume_action(evaluator, rest);
     };
     let (old, new) = (evaluator.variables[variable], evaluator.primed[variable]);
-    // A variable without a value in the intermediate state of `\cdot` stays unassigned.
-    require(old != Value::NONE || new == Value::NONE)?;
+    require(old != Value::NONE)?;
     if new == Value::NONE {
         evaluator.primed[variable] = old;
     } else if !crate::lazy::test_equality(&mut evaluator.reader, new, old)? {

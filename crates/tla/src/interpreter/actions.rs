@@ -152,9 +152,9 @@ fn solve_builtin(
                 first,
                 environment.with_context(&first_context),
                 &mut |solved| {
-                    let middle = create_middle_state(environment.with_context(solved));
+                    let middle = create_middle_state(environment.with_context(solved))?;
                     let second_context =
-                        evaluator.create_context(StateView::Intermediate(&middle), context.next);
+                        evaluator.create_context(StateView::Complete(&middle), context.next);
                     solve_formula(
                         second,
                         environment.with_context(&second_context),
@@ -192,11 +192,15 @@ fn solve_item(
     )
 }
 
-/// Returns the state between the operands of `\cdot`. As in TLC, a variable that the first operand
-/// does not assign has no value.
-fn create_middle_state(environment: Environment) -> Vec<Option<Value>> {
+/// Returns the state between the operands of `\cdot`. A variable that the first operand does not
+/// assign keeps its value.
+fn create_middle_state(environment: Environment) -> Result<State> {
     let variables = 0..environment.evaluator.specification.variables.len();
-    (variables.map(|it| environment.context.next.get_variable(it).cloned())).collect()
+    let get_value = |variable| match environment.context.next.get_variable(variable) {
+        Some(value) => Ok(value.clone()),
+        None => environment.read_variable(variable),
+    };
+    variables.map(get_value).collect()
 }
 
 pub fn solve_conjuncts(

@@ -154,8 +154,6 @@ pub struct Assignment<'a> {
 pub enum StateView<'a> {
     Absent,
     Complete(&'a [Value]),
-    /// The state between the operands of `\cdot`, with the variables that the first one assigns.
-    Intermediate(&'a [Option<Value>]),
     /// The state that an initial predicate or an action is constructing.
     Partial(Option<&'a Assignment<'a>>),
 }
@@ -169,7 +167,6 @@ impl<'a> StateView<'a> {
         match self {
             Self::Absent => None,
             Self::Complete(values) => Some(&values[variable]),
-            Self::Intermediate(values) => values[variable].as_ref(),
             Self::Partial(newest) => std::iter::successors(newest, |it| it.previous)
                 .find(|it| it.variable == variable)
                 .map(|it| &it.value),

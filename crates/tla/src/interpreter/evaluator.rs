@@ -149,7 +149,6 @@ impl<'a> Environment<'a> {
             let prime = if self.context.is_primed() { "'" } else { "" };
             let reason = match state {
                 StateView::Partial(_) => "is read before it is assigned",
-                StateView::Intermediate(_) => "is not assigned by the left operand of `\\cdot`",
                 _ => "cannot be used in this formula",
             };
             Diagnostic::invalid(None, format!("{name}{prime} {reason}"))

@@ -1,7 +1,6 @@
 //! `UNCHANGED` and the subscripts of actions.
 
 use super::actions::{Continuation, assign_variable};
-use super::environment::StateView;
 use super::evaluator::Environment;
 use super::expressions::{evaluate, evaluate_primed, is_unchanged, test_any};
 use crate::{Builtin, Expr, ExprKind, Result, VariableId};
@@ -16,11 +15,6 @@ pub fn solve_unchanged(
         _ if let Some(variable) = environment.find_next_variable(expression)
             && context.next.is_unassigned(variable) =>
         {
-            if let StateView::Intermediate(values) = context.current
-                && values.get(variable) == Some(&None)
-            {
-                return proceed(context);
-            }
             assign_variable(
                 variable,
                 evaluate(expression, environment)?,

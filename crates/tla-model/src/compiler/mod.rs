@@ -84,6 +84,36 @@ impl<'a> Compiler<'a> {
         self.compile_expression(formula, &Environment::default(), context)
     }
 
+    /// Compiles a test of the state predicate `formula` in the successor of a complete step. Unlike
+    /// `formula'`, it supports `ENABLED`: the successor becomes the intermediate state of a composition.
+    pub fn compile_successor_test(&mut self, formula: &'a Expr) -> Result<Code> {
+        self.last_step_id += 1;
+        let context = Context {
+            step_id: self.last_step_id << Context::DEPTH_BITS,
+            ..Context::default()
+        };
+        let predicate = self.compile_expression(formula, &Environment::default(), context)?;
+        let registers = (0..self.routines.variable_count)
+            .filter(|&variable| predicate.facts.variable_mask >> variable.min(63) & 1 != 0)
+            .map(|variable| (create_node(NodeKind::Primed(variable)), self.add_register()))
+            .collect_vec();
+        let assignments = registers.iter().map(|(variable, register)| {
+            create_builtin(
+                Builtin::Equal,
+                [variable.clone(), create_node(NodeKind::Local(*register))],
+            )
+        });
+        let copy = create_builtin(Builtin::And, assignments.collect_vec());
+        let test = create_builtin(Builtin::Compose, [copy, predicate]);
+        Ok(registers
+            .into_iter()
+            .rfold(test, |body, (variable, register)| {
+                let bounds = vec![(register, create_builtin(Builtin::SetLiteral, [variable]))];
+                let kind = NodeKind::Binder(Binder::Exists, bounds, body);
+                finish_node(&mut self.routines, kind, register, Facts::CONSTANT)
+            }))
+    }
+
     fn add_register(&mut self) -> Register {
         self.routines.register_count += 1;
         self.routines.register_count - 1

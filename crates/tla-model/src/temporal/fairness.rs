@@ -138,10 +138,11 @@ impl FairAction {
         let mut disjuncts = vec![
             create_attempt(discard_result(part)),
             create_attempt(create_node(NodeKind::Unchanged(variables.clone()))),
+            create_attempt(discard_result(self.taken.clone())),
         ];
         for constraint in &specification.constraints {
             disjuncts.push(negate_condition(
-                compiler.compile_primed_formula(&constraint.formula)?,
+                compiler.compile_successor_test(&constraint.formula)?,
             ));
         }
         for constraint in &specification.action_constraints {

@@ -8,6 +8,10 @@ Suspected by an independent, model-run test of the TLA+ fixes, and reproduced ag
 
 **Fix.** A reference within the bounds is a call. An endless recursion then ends at the nesting limit, with exit code 2.
 
+**Failed attempt.** Commit c344373 identified the function by its source text. In `D(0..D(0..x))`, where `D` has a local function, it took the inner
+copy for the outer one, and recursed endlessly. An independent, model-run test found that (case `fixtla-nested-recursive-domain-refused`).
+The identity now includes the scope.
+
 **Test.** `tla_conformance`, with the recorded answers in `values.txt`.
 
 **Cost.** None.

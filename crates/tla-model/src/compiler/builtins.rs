@@ -140,10 +140,11 @@ pub(super) fn compile_action_builtin<'a>(
             }
         }
         // The items of a recursive function may use its domain.
-        Domain if let Some((bounds, inner)) = recursive_bounds => {
-            let mut sets: Vec<_> = compile_domain(compiler, bounds, |compiler| {
+        Domain if let Some((bounds, function)) = recursive_bounds => {
+            let mut sets: Vec<_> = compile_domain(compiler, &function, |compiler| {
                 let sets = bounds.iter().map(|it| &it.set);
-                (sets.map(|set| compiler.compile_expression(set, &inner, context))).try_collect()
+                (sets.map(|set| compiler.compile_expression(set, &function.environment, context)))
+                    .try_collect()
             })?;
             match sets.len() {
                 1 => sets.remove(0),

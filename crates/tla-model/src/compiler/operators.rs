@@ -44,26 +44,29 @@ pub struct OperatorTable<'a> {
     specializations: Vec<(Facts, Vec<Operator<'a>>)>,
     depth: usize,
     large_definitions: FxHashSet<DefinitionId>,
-    /// The bounds of the recursive functions whose domains are being compiled.
-    active_bounds: Vec<&'a [Bound]>,
+    /// The identities of the recursive functions whose domains are being compiled.
+    active_domains: Vec<(usize, usize)>,
 }
 
 impl OperatorTable<'_> {
-    fn is_compiling_domain(&self, bounds: &[Bound]) -> bool {
-        (self.active_bounds.iter()).any(|&it| std::ptr::eq(it, bounds))
+    fn is_compiling_domain(&self, function: &Operator) -> bool {
+        self.active_domains.contains(&function.get_identity())
     }
 }
 
-/// Runs `compile` on the `bounds` of a recursive function. A reference to the function within them
+/// Runs `compile` on the bounds of the recursive `function`. A reference to `function` within them
 /// becomes a call, because it cannot be inlined.
 pub(super) fn compile_domain<'a, T>(
     compiler: &mut Compiler<'a>,
-    bounds: &'a [Bound],
+    function: &Operator,
     compile: impl FnOnce(&mut Compiler<'a>) -> T,
 ) -> T {
-    compiler.operators.active_bounds.push(bounds);
+    compiler
+        .operators
+        .active_domains
+        .push(function.get_identity());
     let result = compile(compiler);
-    compiler.operators.active_bounds.pop();
+    compiler.operators.active_domains.pop();
     result
 }
 
@@ -147,12 +150,12 @@ pub(super) fn compile_reference<'a>(
     })
 }
 
-/// Returns the bounds of `function` and their environment, if it names a recursive function definition.
+/// Returns the bounds of `function` and its operator, if it names a recursive function definition.
 pub(super) fn find_recursive_bounds<'a>(
     compiler: &Compiler<'a>,
     function: &Expr,
     environment: &Environment<'a>,
-) -> Option<(&'a [Bound], Environment<'a>)> {
+) -> Option<(&'a [Bound], Operator<'a>)> {
     let operator = match &function.kind {
         ExprKind::Call(id, arguments) if arguments.is_empty() => Operator::from_definition(
             &compiler.specification.definitions[*id],
@@ -172,9 +175,9 @@ pub(super) fn find_recursive_bounds<'a>(
         }
         ExprKind::Binder(Binder::Function, bounds, _)
             if compiler.specification.is_function_definition(operator.body)
-                && !compiler.operators.is_compiling_domain(bounds) =>
+                && !compiler.operators.is_compiling_domain(&operator) =>
         {
-            Some((bounds, operator.environment))
+            Some((bounds, operator))
         }
         _ => None,
     }
@@ -294,7 +297,7 @@ fn compile_call<'a>(
     let first_register = compiler.routines.register_count;
     if let (ExprKind::Binder(Binder::Function, bounds, body), []) =
         (&operator.body.kind, operator.parameters)
-        && !compiler.operators.is_compiling_domain(bounds)
+        && !compiler.operators.is_compiling_domain(&operator)
     {
         let (function, facts) = specialize_function(
             compiler,
@@ -311,7 +314,7 @@ fn compile_call<'a>(
                 }))
             },
         )?;
-        let (bounds, _) = compile_domain(compiler, bounds, |compiler| {
+        let (bounds, _) = compile_domain(compiler, &operator, |compiler| {
             compiler.compile_bounds(bounds, &operator.environment, context)
         })?;
         let keys = bounds

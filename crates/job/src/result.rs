@@ -56,7 +56,7 @@ pub struct RunResult {
     /// The last complete level; start states are level 0. Closure order has no levels.
     pub depth: Option<u32>,
     pub level_counts: Option<Vec<u128>>,
-    /// The checksum of all states, in hexadecimal.
+    /// The checksum of all states, in hexadecimal. It is 0 without the audit, which computes it.
     pub state_digest: String,
     pub worker_states: Vec<u128>,
     /// Chunks that a worker expanded for another.
@@ -222,12 +222,17 @@ impl RunResult {
         reason: impl Into<String>,
     ) -> Self {
         let (strategy, tallies) = (find_current_levels(levels).0, find_furthest_levels(levels));
-        let checksum = (tallies.iter()).fold(0u128, |sum, level| sum.wrapping_add(level.checksum));
         // Version 0.1.0 logged no strategy, and always searched in level order.
         let is_old_run = strategy.is_none()
             && (!tallies.is_empty() || spec.options.por == PartialOrderReduction::EdgeLean);
         let level_counts = (is_old_run || spec.options.select_order() == SearchOrder::Levels)
             .then(|| find_furthest_level_counts(levels));
+        // Only in that version was the digest the sum of the levels' checksums.
+        let checksums = tallies
+            .iter()
+            .filter(|_| is_old_run)
+            .map(|level| level.checksum);
+        let checksum = checksums.fold(0, u128::wrapping_add);
         let mut result = Self {
             format_version: FORMAT_VERSION,
             verdict: Verdict::Incomplete,

@@ -101,7 +101,9 @@ fn compare_results(old: &RunResult, new: &RunResult) -> Comparison {
         verdict: Pair::select(old, new, |result| result.verdict),
         states: Pair::select(old, new, |result| result.states),
         depth: Pair::select(old, new, |result| result.depth),
-        same_state_digest: old.state_digest == new.state_digest,
+        // A result without a digest has zeros.
+        same_state_digest: old.state_digest == new.state_digest
+            && old.state_digest.bytes().any(|digit| digit != b'0'),
         added,
         removed,
         changed,

@@ -117,3 +117,24 @@ fn counts_under_symmetry_have_128_bits() {
     let command = format!("{command} --symmetry off --const FLAG_COUNT=112");
     assert_contains(&sandbox.run_command(&command, 3).stdout, "exceeds 2^128");
 }
+
+#[test]
+#[should_panic(expected = "the sample exhausts the memory")]
+fn known_issue_a_variable_with_many_values_fits_little_memory() {
+    let sandbox = Sandbox::new("");
+    let module = r"---- MODULE Values ----
+EXTENDS Naturals
+VARIABLE x
+Init == x = 1
+Next == x' \in {(x * 1103 + 12345) % 400009, (x * 7) % 400009}
+====";
+    sandbox.write_file("Values.tla", module);
+    sandbox.write_file("Values.cfg", "INIT Init NEXT Next");
+    let check = "check Values.tla --threads 1 --memory-limit 48MiB";
+    let output = sandbox.create_command(check).output().unwrap();
+    assert_ne!(
+        output.status.code(),
+        Some(3),
+        "the sample exhausts the memory"
+    );
+}

@@ -9,7 +9,7 @@ mod shallow_search;
 mod table;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fleetcheck_liveness::{LayeredNodes, LeastState};
 use fleetcheck_sets::{Plan, RuleSelection, SetContext, SetId, SetSpace, SymbolicModel};
@@ -267,7 +267,7 @@ impl StateSpace for LayeredSpace {
     }
 
     fn has_shallow_violation(&self, context: &mut Context, time: Duration) -> RoundResult<bool> {
-        self.search_levels(context, Instant::now() + time)
+        self.search_levels(context, time)
     }
 
     fn create_table(&self) -> CoreTable {

@@ -1,6 +1,6 @@
 //! A search in level order on one thread, which only tells whether a violation is reachable.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fleetcheck_model::Outcome;
 
@@ -9,14 +9,17 @@ use super::{Context, LayeredSpace};
 use crate::error::RoundResult;
 use crate::space::{StateSpace, Visit};
 
+/// The work of an idle machine per second, as a lower bound.
+const WORK_PER_SECOND: f64 = 5e5;
+
 impl LayeredSpace {
-    /// Gives up at `deadline`, or when garbage should be collected, which would not keep its sets.
-    pub(super) fn search_levels(
-        &self,
-        context: &mut Context,
-        deadline: Instant,
-    ) -> RoundResult<bool> {
-        let should_stop = || Instant::now() >= deadline || self.should_collect_garbage();
+    /// Gives up after `time`, but not before the work that an idle machine does in that time, so that load
+    /// does not reduce its depth. It also gives up when garbage should be collected, which would not keep its sets.
+    pub(super) fn search_levels(&self, context: &mut Context, time: Duration) -> RoundResult<bool> {
+        let deadline = Instant::now() + time;
+        let min_work = context.sets.get_work() + (time.as_secs_f64() * WORK_PER_SECOND) as u64;
+        let should_stop =
+            |work| work >= min_work && Instant::now() >= deadline || self.should_collect_garbage();
         let (model, description) = (
             &self.compiled.problem.model,
             self.compiled.get_description(),
@@ -26,7 +29,10 @@ impl LayeredSpace {
             vec![0; description.covers.len()],
         );
         let (mut table, mut entries) = (self.create_table(), Vec::new());
-        for index in (0..description.start_states.len()).take_while(|_| !should_stop()) {
+        for index in 0..description.start_states.len() {
+            if should_stop(context.sets.get_work()) {
+                return Ok(false);
+            }
             self.compiled.check_abort()?;
             if model.run_start_state(index, &mut state, &mut covers) == Outcome::Fired {
                 let entry = self.create_entry(context, &state)?;
@@ -43,7 +49,7 @@ impl LayeredSpace {
         loop {
             let level = table.close_level(sets, false)?;
             for (core, set) in self.iterate_entries(&level) {
-                if should_stop() {
+                if should_stop(sets.get_work()) {
                     return Ok(false);
                 } else if !self.select_violations(sets, (core, set), visit)?.is_empty() {
                     return Ok(true);

@@ -1,0 +1,23 @@
+# Caveats, contradictions and leads of the scheduler and the engine
+
+An independent, model-run review of the documents numbered these items.
+
+| Item | Outcome |
+|---|---|
+| Caveat 7: survivors need more memory | Fixed before: a run waits for missing workers without a limit, and coordinators replace lost workers. The ninth unreadable spill still ends a run. |
+| Caveat 9: endless faults, a panic, a worker cut off from the leader | Unchanged. A panic is a broken invariant, and must end the run. An eviction only delays it. |
+| Caveat 16: one worker at first, sets cannot spill | Unchanged: limits of resources, which give no wrong verdict. See also [core-spilled-fairness-quadratic](core-spilled-fairness-quadratic.md). |
+| Caveat 17: times vary, an upgrade restarts runs | Unchanged. Another build must not trust the counts of an earlier one. |
+| Contradiction 8: which runs end without a verdict | The audit's page now says that it describes its own faults. |
+| Contradiction 9: a small check never waits | The page now names the exception, without which a run that needs all memory would never finish. |
+
+| Lead | Outcome |
+|---|---|
+| Out of memory on workers of 72 MiB, or during a rebalancing | Not reproduced in 10 runs of up to 16.7 million states on three such workers, five of them at once while a worker returned. Neither 495 workers nor the suite at 128 MiB were tried. |
+| A run that fits ends as out of memory | One cause is fixed: [core-threads-exhaust-memory](core-threads-exhaust-memory.md). Another is open: a TLA+ variable with 400,009 values takes 45 MB before the first level. Test: `resource_limits::known_issue_a_variable_with_many_values_fits_little_memory`. |
+| A simulation without a walk for 30 s | Not reproduced in 6 runs on that cluster. |
+| Runs on sets unfinished at 30 s on 495 workers | Not tried. |
+| No stop check in the final scan | The flat scan checks after each batch of keys. The growth of a table of 1 GB was not tried. |
+| No resizing during liveness | By reading, a handover has no effect after the exploration, so the run keeps its workers until it ends. Unchanged. |
+| A model that aborts workers also aborts coordinators | By reading it would, 60 s after the last worker. No such model is known. Unchanged. |
+| Repeated runs beside a long one finish slowly | Not tried. |

@@ -82,7 +82,14 @@ pub fn validate_outputs<'a>(
     let mut earlier_outputs = HashSet::new();
     // A device or a pipe has no content to lose, and opening it may block.
     let is_special = |path: &Path| path.exists() && !path.is_file() && !path.is_dir();
-    for path in outputs.filter(|path| !is_special(path)) {
+    let outputs = outputs.filter(|path| !is_special(path)).collect_vec();
+    // A path such as `missing/../model.m` leads to its file only once its directories exist, and the
+    // directory of one output may have the path of another.
+    for path in &outputs {
+        (refuse_kept_file(path).and_then(|()| Ok(create_parent_directory(path)?)))
+            .with_context(|| create_write_error(path))?;
+    }
+    for path in outputs {
         let mut validate = || {
             let identity = probe_output(path)?;
             ensure!(
@@ -134,9 +141,6 @@ pub fn expand_lossy_path(path: &Path) -> Vec<PathBuf> {
 
 /// Opens `path` for writing without truncating it.
 fn probe_output(path: &Path) -> Result<FileIdentity> {
-    refuse_kept_file(path)?;
-    // A path such as `missing/../model.m` leads to its file only once its directories exist.
-    create_parent_directory(path)?;
     let is_new = !path.exists();
     File::options().append(true).create(true).open(path)?;
     let canonical_path = path.canonicalize()?;

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use fleetcheck_job::{Adjustments, RunResult, RunSpec};
 use indicatif::HumanBytes;
+use sha2::{Digest, Sha256};
 
 use crate::console::print_stderr;
 use crate::exit::CommandError;
@@ -78,7 +79,9 @@ impl RunDirectory {
 
     /// Returns the adjustments of the search that an earlier command stopped in, if it had any.
     pub fn load_adjustments(&self) -> Option<Adjustments> {
-        serde_json::from_slice(&fs::read(self.path.join(ADJUSTMENTS_FILE_NAME)).ok()?).ok()
+        let bytes = fs::read(self.path.join(ADJUSTMENTS_FILE_NAME)).ok()?;
+        let (adjustments, checksum): (_, String) = serde_json::from_slice(&bytes).ok()?;
+        (checksum == compute_checksum(&adjustments)).then_some(adjustments)
     }
 
     /// Removes the segments of a search that asked for a restart with `adjustments`, and stores
@@ -86,7 +89,8 @@ impl RunDirectory {
     pub fn record_restart(&self, adjustments: &Adjustments) {
         _ = fs::remove_dir_all(self.get_engine_directory());
         let path = self.path.join(ADJUSTMENTS_FILE_NAME);
-        if let Err(error) = replace_file(&path, |it| Ok(serde_json::to_writer(it, adjustments)?)) {
+        let record = (adjustments, compute_checksum(adjustments));
+        if let Err(error) = replace_file(&path, |it| Ok(serde_json::to_writer(it, &record)?)) {
             print_stderr(&format!(
                 "warning: cannot write {}: {error}",
                 path.display()
@@ -103,6 +107,11 @@ impl RunDirectory {
             ));
         }
     }
+}
+
+fn compute_checksum(adjustments: &Adjustments) -> String {
+    let json = serde_json::to_vec(adjustments).expect("adjustments are serializable");
+    hex::encode(Sha256::digest(json))
 }
 
 /// Returns the size of the files under `path`.
@@ -193,6 +202,23 @@ mod tests {
         assert!(paths.iter().all(|path| path.exists()));
         remove_abandoned_runs(parent.path(), 400);
         assert_eq!(paths.map(|path| path.exists()), [true, false, true, true]);
+    }
+
+    #[test]
+    fn damaged_adjustments_are_discarded() {
+        let data_directory = tempfile::tempdir().unwrap();
+        let spec = RunSpec::new("model.m", "");
+        let directory = RunDirectory::acquire(data_directory.path(), &spec, "process").unwrap();
+        let adjustments = Adjustments {
+            orbit_count: Some(26_334),
+            ..Adjustments::default()
+        };
+        directory.record_restart(&adjustments);
+        assert_eq!(directory.load_adjustments(), Some(adjustments));
+        let path = directory.path.join(ADJUSTMENTS_FILE_NAME);
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(path, text.replace("26334", "36334")).unwrap();
+        assert_eq!(directory.load_adjustments(), None);
     }
 
     #[test]

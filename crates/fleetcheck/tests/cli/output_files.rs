@@ -156,3 +156,10 @@ fn files_are_written_although_stdout_is_closed_or_full() {
         sandbox.run_command(&format!("replay model.m {name}"), 1);
     }
 }
+
+#[test]
+fn an_output_below_another_is_refused_before_the_run() {
+    let sandbox = Sandbox::new(COUNTER);
+    let output = sandbox.run_command("check model.m --schedule-out out --report out/run.html", 2);
+    assert_eq!(output.stdout, "");
+}

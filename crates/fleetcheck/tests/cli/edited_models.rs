@@ -382,3 +382,43 @@ fn unnamed_declarations_are_found_after_a_swap() {
         assert_outcomes(&sandbox, "model.m", &[(&original, &swapped, "reproduced")]);
     }
 }
+
+#[test]
+fn step_that_leaves_an_enabled_rule_is_not_harmless_after_an_edit_of_the_state() {
+    let model = r#"var count, other: 0..5; phase: enum {idle, busy}; row: record owner: 0..1; end;
+        startstate "start" count := 0; other := 0; phase := idle; row.owner := 0; end;
+        rule "send" count := count + 1; end; invariant "few" count < 3;"#;
+    let fixed = "if count = 0 then count := 1; else other := 1; end; end;";
+    let moved = format!(r#"{fixed} rule "resend" count > 0 ==> count := count + 1; end;"#);
+    let sandbox = Sandbox::new(model);
+    sandbox.check_model("--deadlock off --schedule-out schedule.json", 1);
+    for (old, new) in [
+        ("var ", "var owner: boolean; "),
+        ("owner := 0", "owner := 1"),
+        ("idle", "ready"),
+        ("row", "entry"),
+        ("count", "total"),
+    ] {
+        for (rules, expected) in [(fixed, "gone"), (&moved, "undecided")] {
+            let text = model.replace("count := count + 1; end;", rules);
+            sandbox.write_file("model.m", text.replace(old, new));
+            assert_eq!(replay_schedule(&sandbox, "model.m"), expected, "{new}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "gone")]
+fn known_issue_rules_that_exchange_values_are_not_harmless_after_an_edit_of_the_start_state() {
+    let [original, edited] = [[0, 2, 1], [1, 1, 2]].map(|[initial, first, second]| {
+        format!(
+            r#"var a, b: 0..2; startstate "start" a := 0; b := {initial}; end;
+            rule "send" a := {first}; end; rule "resend" a := {second}; end; invariant "few" a < 2;"#
+        )
+    });
+    assert_outcomes(
+        &Sandbox::new(&original),
+        "model.m",
+        &[(&original, &edited, "undecided")],
+    );
+}

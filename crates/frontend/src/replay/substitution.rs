@@ -44,6 +44,7 @@ pub(super) fn find_moved_steps<I: Interpreter>(
         schedule,
         options,
         remaining_budget: 0,
+        blocks_changed_steps: false,
     };
     let (state_count, reference_count) = (search.walk.path.states.len(), search.references.len());
     let has_checksum = |filter, index: usize| {
@@ -54,6 +55,14 @@ pub(super) fn find_moved_steps<I: Interpreter>(
     let divergence_index =
         (0..reference_count).find(|&index| !has_checksum(Filter::SameState, index));
     let blocked_index = (state_count < reference_count).then_some(state_count);
+    // The first step that applies but changes other fields, if the recorded states were left before it.
+    let changed_index = (1..reference_count)
+        .find(|&index| search.changes_other_fields(index))
+        .filter(|&index| divergence_index.is_some_and(|it| it < index));
+    let changed_filter = match has_same_fields {
+        true => Filter::SameFields,
+        false => Filter::None,
+    };
     // Each search truncates the path at its index, so the indexes must not increase.
     let searches = [
         (
@@ -62,6 +71,7 @@ pub(super) fn find_moved_steps<I: Interpreter>(
             divergence_index != blocked_index,
         ),
         (Filter::None, blocked_index, !has_same_fields),
+        (changed_filter, changed_index, true),
         (
             Filter::SameState,
             divergence_index.filter(|_| has_same_fields),
@@ -72,6 +82,7 @@ pub(super) fn find_moved_steps<I: Interpreter>(
         .into_iter()
         .find_map(|(filter, index, is_required)| {
             let index = index?;
+            search.blocks_changed_steps = Some(index) == changed_index;
             search.remaining_budget = STEP_COST * reference_count
                 + match is_required {
                     true => REQUIRED_SEARCH_BUDGET,
@@ -123,6 +134,9 @@ struct VariantSearch<'a, 'w, I: Interpreter> {
     declarations: Vec<usize>,
     /// In rule evaluations.
     remaining_budget: usize,
+    /// Whether a step that changes other fields than the recorded ones counts as blocked. Its own rule may
+    /// then substitute for it.
+    blocks_changed_steps: bool,
 }
 
 impl<I: Interpreter> VariantSearch<'_, '_, I> {
@@ -171,6 +185,12 @@ impl<I: Interpreter> VariantSearch<'_, '_, I> {
                 if filter != Filter::SameState {
                     self.consume_budget(STEP_COST);
                     result = self.walk.run_step(step);
+                    if result.is_ok()
+                        && self.blocks_changed_steps
+                        && self.changes_other_fields(index + 1)
+                    {
+                        self.truncate_path(index + 1);
+                    }
                 }
                 // The step was not run or is blocked, or its rule no longer has its parameters or its choice.
                 if self.walk.path.get_length() == index {
@@ -186,6 +206,12 @@ impl<I: Interpreter> VariantSearch<'_, '_, I> {
             }
         }
         limit.map_or(Ok(false), Err)
+    }
+
+    fn changes_other_fields(&self, path_index: usize) -> bool {
+        let state = self.walk.path.states.get(path_index);
+        state.and_then(|it| self.compare_checksum(Filter::SameFields, path_index, it))
+            == Some(false)
     }
 
     fn truncate_path(&mut self, state_count: usize) {
@@ -273,7 +299,9 @@ impl<I: Interpreter> VariantSearch<'_, '_, I> {
         let catalog = self.catalogs.get_step_catalog(path_index);
         let (own_rule, mut evaluation_count) = (self.declarations[path_index], 0);
         let substitutes = (0..catalog.declarations.len())
-            .filter(|rule| filter == Filter::SameState || *rule != own_rule)
+            .filter(|rule| {
+                filter == Filter::SameState || self.blocks_changed_steps || *rule != own_rule
+            })
             .sorted_by_key(|rule| rule.abs_diff(own_rule))
             .rev()
             .flat_map(|rule| {

@@ -108,6 +108,12 @@ impl ClusterNode {
             runtime.shutdown_background();
             return error;
         }
+        if let Some(OutdatedLog::WorkerState) = error.downcast_ref() {
+            tracing::warn!("{error}; restarting");
+            runtime.shutdown_background();
+            return anyhow::Error::new(restart_process())
+                .context(format!("{error}, and cannot restart"));
+        }
         let runs = runtime.block_on(member.read_store(Store::list_checksums));
         runtime.shutdown_background();
         let run_count = runs.ok().map(|runs| runs.len());
@@ -124,11 +130,15 @@ fn restart_without_log(
 ) -> io::Result<Infallible> {
     let new_path = rename_outdated_log(log_path)?;
     tracing::warn!(path = %new_path.display(), run_count, "{cause}; renamed it, and restarting");
+    Err(restart_process())
+}
+
+fn restart_process() -> io::Error {
     // The path of a binary that was replaced no longer exists.
     let program = std::env::current_exe().ok().filter(|path| path.exists());
     let mut command = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()));
     command.arg0(std::env::args_os().next().unwrap_or_default());
-    Err(command.args(std::env::args_os().skip(1)).exec())
+    command.args(std::env::args_os().skip(1)).exec()
 }
 
 async fn start_services(

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{File, Metadata};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, fchown};
+use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -50,7 +50,12 @@ impl From<ClusterConfig> for ClusterFile {
 
 impl ClusterFile {
     pub fn read(path: &Path) -> Result<Self> {
-        Self::parse(&decode_text(&std::fs::read(path)?))
+        let read_file = || Self::parse(&decode_text(&std::fs::read(path)?));
+        read_file().or_else(|error| {
+            // `overwrite_file` may be in progress. Otherwise a paused writer blocks no reader.
+            let _lock = lock_directory(&path.canonicalize()?).map_err(|_| error)?;
+            read_file()
+        })
     }
 
     fn parse(text: &str) -> Result<Self> {
@@ -184,10 +189,16 @@ fn replace_file(path: &Path, content: &[u8], previous: Option<&Metadata>) -> Res
     Ok(File::open(directory)?.sync_all()?)
 }
 
-/// Keeps the inode of `path`, and so its owner. It is not atomic.
+/// Keeps the inode of `path`, and so its owner. Blank lines first reserve the space, so that one write
+/// turns a valid file into another, and neither a full disk nor the end of this process can damage it.
 fn overwrite_file(path: &Path, content: &[u8]) -> io::Result<()> {
-    let mut file = File::options().write(true).open(path)?;
-    file.write_all(content)?;
+    let file = File::options().write(true).open(path)?;
+    let previous_length = file.metadata()?.len() as usize;
+    let mut padded = vec![b'\n'; content.len().max(previous_length)];
+    file.write_all_at(&padded[previous_length..], previous_length as u64)?;
+    file.sync_all()?;
+    padded[..content.len()].copy_from_slice(content);
+    file.write_all_at(&padded, 0)?;
     file.set_len(content.len() as u64)?;
     file.sync_all()
 }

@@ -21,6 +21,7 @@ use crate::node::{bind_listener, raise_file_limit};
 
 pub const DEFAULT_COORDINATOR_COUNT: usize = 3;
 const START_TIMEOUT: Duration = Duration::from_secs(180);
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 const LOG_FILE_NAME: &str = "node.log";
 
 #[derive(Clone, Debug, Default)]
@@ -42,6 +43,22 @@ pub struct LaunchedNode {
     pub pid: u32,
     pub data_dir: PathBuf,
     pub address: String,
+}
+
+/// The nodes of a killed launcher release their ports only after it has ended.
+fn rebind_listener(address: &str) -> Result<TcpListener> {
+    let started_at = Instant::now();
+    loop {
+        let result = bind_listener(address);
+        let error =
+            (result.as_ref().err()).and_then(|error| error.downcast_ref::<std::io::Error>());
+        if error.is_none_or(|error| error.kind() != std::io::ErrorKind::AddrInUse)
+            || started_at.elapsed() >= PORT_RELEASE_TIMEOUT
+        {
+            return result;
+        }
+        std::thread::sleep(PORT_RELEASE_TIMEOUT / 100);
+    }
 }
 
 /// Running nodes. They are killed when this is dropped or this process ends, and never restarted.
@@ -74,7 +91,10 @@ impl LocalCluster {
     /// Starts the nodes of `config` on their stored logs, if any, and waits for all of them.
     pub fn start(config: ClusterConfig, options: &LaunchOptions) -> Result<Self> {
         raise_file_limit();
-        let listeners = config.nodes.iter().map(|node| bind_listener(&node.address));
+        let listeners = config
+            .nodes
+            .iter()
+            .map(|node| rebind_listener(&node.address));
         let listeners = listeners.collect::<Result<_>>()?;
         Self::start_nodes(config, listeners, options)
     }

@@ -42,6 +42,8 @@ impl Origin {
 pub struct ExportedRun {
     pub run: Run,
     pub origin: Origin,
+    /// The term of the leader that imports the run.
+    pub import_term: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -50,6 +52,7 @@ pub struct RunOrigins {
     by_id: RangeInclusiveMap<RunId, Origin>,
     /// What diverged logs have deleted. A lagging copy of such a log still holds those runs.
     imported_deletions: Deletions,
+    import_terms: RangeInclusiveMap<RunId, u64>,
 }
 
 impl RunOrigins {
@@ -71,6 +74,12 @@ impl RunOrigins {
             *offset = offset.wrapping_add(id.wrapping_sub(exported.run.id));
         }
         self.by_id.insert(id..=id, origin);
+        self.import_terms.insert(id..=id, exported.import_term);
+    }
+
+    /// Returns the term of the leader that assigned `id` in this log.
+    pub fn get_assignment_term(&self, id: RunId) -> u64 {
+        (self.import_terms.get(&id).copied()).unwrap_or_else(|| self.get_origin(id).term)
     }
 
     pub fn is_imported(&self, id: RunId) -> bool {

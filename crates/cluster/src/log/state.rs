@@ -244,7 +244,11 @@ impl LogState {
 
     pub fn export_run(&self, run: Run) -> ExportedRun {
         let origin = self.origins.get_origin(run.id);
-        ExportedRun { run, origin }
+        ExportedRun {
+            run,
+            origin,
+            import_term: 0,
+        }
     }
 
     fn import_run(&mut self, exported: &ExportedRun) -> Result<Effect, Rejection> {

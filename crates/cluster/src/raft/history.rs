@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::state_machine::Raft;
+use super::term::Term;
 use super::types::LogId;
 
 /// A log that lags by more leaders than this has no common prefix with the current one.
@@ -40,6 +41,10 @@ impl History {
 
     pub fn contains(&self, log_id: LogId) -> bool {
         (self.find_leader(log_id)).is_ok_and(|index| self.0[index] >= log_id)
+    }
+
+    pub fn contains_term(&self, term: Term) -> bool {
+        self.0.iter().any(|log_id| log_id.leader_id.term == term)
     }
 
     /// Returns the number of entries with which both logs begin.
@@ -165,7 +170,6 @@ impl HistoryTracker {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::raft::term::Term;
     use crate::raft::types::Vote;
 
     fn create_history(log_ids: &[(Term, u64)]) -> History {

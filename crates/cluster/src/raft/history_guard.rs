@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::election::Elections;
 use super::generation::{GenerationFence, OutdatedLog};
@@ -15,11 +16,16 @@ use super::messages::{Generations, Position, Reply, Request};
 use super::replica::Replica;
 use super::types::Vote;
 
+/// Twice the longest time for which a leader continues without a quorum, in leases.
+const QUORUM_PROOF_LEASE_COUNT: u32 = 30;
+
 pub struct HistoryGuard {
     replica: Arc<Replica>,
     fence: Arc<GenerationFence>,
     elections: Arc<Elections>,
     verified_leader: Mutex<Option<Vote>>,
+    /// A leader of another history, with the times of its first and its last request.
+    conflicting_leader: Mutex<Option<(Vote, Instant, Instant)>>,
 }
 
 /// Whether the log ends with an entry of log format 1 or 2, which recorded no commit index.
@@ -38,7 +44,25 @@ impl HistoryGuard {
             fence,
             elections,
             verified_leader: Mutex::default(),
+            conflicting_leader: Mutex::default(),
         }
+    }
+
+    /// Records a request of `leader`, which leads another history. Returns whether it has sent requests
+    /// for longer than it could without a quorum. One that was suspended during a restore has none.
+    pub fn has_proven_quorum(&self, leader: Vote) -> bool {
+        let (mut record, now) = (self.conflicting_leader.lock(), Instant::now());
+        let proof_time = QUORUM_PROOF_LEASE_COUNT * self.replica.timing.lease;
+        let first_time = match *record {
+            Some((vote, first_time, last_time))
+                if vote == leader && now - last_time < proof_time / 3 =>
+            {
+                first_time
+            }
+            _ => now,
+        };
+        *record = Some((leader, first_time, now));
+        now - first_time >= proof_time
     }
 
     /// Returns the number of entries of `own` that a leader must hold.
@@ -90,7 +114,10 @@ impl HistoryGuard {
         } else if own_vote > leader {
             // A deposed leader lacks the entries of its successors.
             return Some(Reply::HigherVote(own_vote));
-        } else {
+        } else if !self.replica.is_confirmed()
+            || self.replica.get_position().leader.is_none()
+            || self.has_proven_quorum(leader)
+        {
             self.replica.replace_log(OutdatedLog::Fork);
         }
         None

@@ -26,26 +26,39 @@ use super::types::{Entry, Payload};
 use crate::log::{Command, LogState, Run, get_unix_time_ms};
 use crate::store::{ENTRIES, Store, decode_row};
 
-const MARKER_EXTENSION: &str = "import-pending";
+const MARKER_PREFIX: &str = "import-pending-";
 const BATCH_BYTES: usize = 1 << 20;
 const IMPORT_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// Returns the paths of the log that was renamed at `time`, and of its marker file.
+fn create_paths(log_path: &Path, time: &str) -> (PathBuf, PathBuf) {
+    (
+        log_path.with_extension(format!("outdated-{time}.redb")),
+        log_path.with_file_name(format!("{MARKER_PREFIX}{time}")),
+    )
+}
+
 /// Renames the log at `log_path` and marks it for import. Returns its new path.
 pub fn rename_outdated_log(log_path: &Path) -> io::Result<PathBuf> {
-    let new_path = log_path.with_extension(format!("outdated-{}.redb", get_unix_time_ms()));
+    let (new_path, marker_path) = create_paths(log_path, &get_unix_time_ms().to_string());
     let directory = File::open(log_path.with_file_name("."))?;
-    File::create(new_path.with_extension(MARKER_EXTENSION))?;
+    File::create(marker_path)?;
     directory.sync_all()?;
     std::fs::rename(log_path, &new_path)?;
     directory.sync_all()?;
     Ok(new_path)
 }
 
-/// Returns the marker files beside `log_path`, oldest first.
-pub fn list_markers(log_path: &Path) -> io::Result<Vec<PathBuf>> {
-    let entries = log_path.with_file_name(".").read_dir()?;
-    let mut paths = (entries.map(|entry| Ok(entry?.path()))).collect::<io::Result<Vec<_>>>()?;
-    paths.retain(|path| path.extension().is_some_and(|it| it == MARKER_EXTENSION));
+/// Returns each marked log beside `log_path` with its marker file, oldest first.
+pub fn list_markers(log_path: &Path) -> io::Result<Vec<(PathBuf, PathBuf)>> {
+    let mut paths = Vec::new();
+    for entry in log_path.with_file_name(".").read_dir()? {
+        let name = entry?.file_name();
+        let time = name
+            .to_str()
+            .and_then(|name| name.strip_prefix(MARKER_PREFIX));
+        paths.extend(time.map(|time| create_paths(log_path, time)));
+    }
     paths.sort();
     Ok(paths)
 }
@@ -91,8 +104,7 @@ impl RunImporter {
         let markers = list_markers(self.replica.disk.store.get_path());
         let markers =
             markers.inspect_err(|error| tracing::warn!(%error, "cannot list the renamed logs"));
-        for marker_path in markers.unwrap_or_default() {
-            let path = marker_path.with_extension("redb");
+        for (path, marker_path) in markers.unwrap_or_default() {
             let result = self.import_log(path.clone(), build_id.to_owned()).await;
             let path = path.display();
             match result.and_then(|()| Ok(std::fs::remove_file(marker_path)?)) {
@@ -199,7 +211,12 @@ impl RunImporter {
             return None;
         }
         let commands = self.remove_known_runs(commands).await.ok()?;
-        let proposals = (commands.into_iter()).map(|command| self.replica.propose_command(command));
+        let proposals = (commands.into_iter()).map(|mut command| {
+            if let Command::ImportRun(run) = &mut command {
+                Arc::make_mut(run).import_term = self.replica.get_term().into();
+            }
+            self.replica.propose_command(command)
+        });
         if join_all(proposals).await.iter().any(Result::is_err) {
             return None;
         }

@@ -66,6 +66,8 @@ pub enum Request {
     ReplaceLog(Incarnation),
     /// Asks the leader to commit these imports from a renamed log.
     Import(Vec<Command>),
+    /// Asks for the receiver's log, if it follows a leader and has the sender's settled generation.
+    GetSummary,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -90,6 +92,7 @@ pub enum Reply {
     UnverifiedLeader,
     /// The receiver has a log, and is still verifying it.
     Loading,
+    Summary(LogSummary),
 }
 
 /// A node's answer to a poll.

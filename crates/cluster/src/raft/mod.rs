@@ -16,9 +16,11 @@ mod history_guard;
 mod import;
 mod leader_monitor;
 mod leadership;
+mod lineage;
 mod link;
 mod loading;
 mod log_store;
+mod lost_removals;
 mod membership;
 mod membership_manager;
 mod messages;
@@ -50,6 +52,7 @@ use self::history_guard::HistoryGuard;
 use self::import::RunImporter;
 pub use self::import::rename_outdated_log;
 use self::leader_monitor::track_leadership;
+pub use self::lineage::{SessionTerm, WorkerLineage};
 use self::link::Connector;
 pub use self::loading::report_loading;
 use self::log_store::LogStore;
@@ -132,6 +135,7 @@ impl LogMember {
             error = compact_log(&replica.raft, &replica.disk, self.watch_state()) => error,
             error = self.membership.wait_for_own_removal() => error,
             error = self.service.importer.import_renamed_logs(self.get_build_id()) => error,
+            error = lost_removals::monitor_removals(replica, &self.membership) => error,
             error = hand_over_leadership(replica, &self.membership, self.watch_state()) => error,
         }
     }

@@ -125,11 +125,19 @@ impl LogService {
             ..
         } = message;
         let own = &self.replica.get_generations();
-        // The other requests need a quorum. A single node may have missed the restore of an earlier generation.
-        if !matches!(
-            request,
-            Request::Poll { .. } | Request::Campaign | Request::Announce(..)
-        ) {
+        // Only leaders and candidates have had a quorum. Any other node may have missed a restore.
+        let needs_quorum = leader.is_some()
+            || matches!(
+                request,
+                Request::Vote(_) | Request::TransferLeader(_) | Request::ReplaceLog(_)
+            );
+        if needs_quorum {
+            if !own.settled.includes(&sender.settled)
+                && self.replica.get_position().has_discarded(&sender.settled)
+                && !self.guard.has_proven_quorum((*leader)?)
+            {
+                return None;
+            }
             self.fence.adopt_generation(sender);
         }
         if !self.fence.may_answer(sender) || self.replica.is_disk_stalled() {
@@ -145,7 +153,10 @@ impl LogService {
             Request::Poll {
                 candidate_log: Some(log),
             } => self.guard.answer_candidate(log, sender).await,
-            Request::Poll { .. } | Request::Campaign => self.answer_request(request, None).await,
+            Request::GetSummary if own.is_outdated_by(sender) => None,
+            Request::Poll { .. } | Request::Campaign | Request::GetSummary => {
+                self.answer_request(request, None).await
+            }
             _ if sender.is_outdated_by(own) => None,
             Request::VerifyLeader(log) if self.may_store(target.admission) => {
                 self.guard.verify_leader((*leader)?, log).await
@@ -240,6 +251,11 @@ impl LogService {
                     self.replica.replace_log(OutdatedLog::Fork);
                 }
                 Reply::Done
+            }
+            Request::GetSummary => {
+                let position = self.replica.get_position();
+                position.leader.filter(|_| position.is_confirmed)?;
+                Reply::Summary(self.replica.read_summary().await?)
             }
             Request::Import(commands) => self.importer.commit_batch(commands.clone()).await?,
             Request::Campaign => {

@@ -1,10 +1,10 @@
 //! The scheduler of one term, with its sessions.
 
 use std::collections::{HashMap, HashSet};
-use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anyhow::ensure;
 use fleetcheck_protocol::message::{LeaderMessage, WorkerId, WorkerMessage};
 use fleetcheck_protocol::status::LiveStatus;
 use fleetcheck_protocol::{self as protocol, Epoch, LogProposal, SchedulerOutput, StallFreeClock};
@@ -17,7 +17,9 @@ use tokio::time::timeout;
 use super::records::{RecordCache, create_command};
 use super::{HELLO_TIMEOUT, list_nodes_by_role};
 use crate::log::{Command, Leader, Outcome, ProposeError};
-use crate::net::{MessageSender, Stream, create_message_queue, split_into_frames};
+use crate::net::{
+    FrameReader, FrameWriter, MessageSender, Stream, create_message_queue, split_into_frames,
+};
 use crate::raft::{Generations, LogMember};
 use crate::wire::MAX_FRAME_BYTES;
 use crate::{NodeId, RunId};
@@ -125,22 +127,35 @@ impl Term {
         }
     }
 
-    pub async fn run_session(&self, stream: Stream) {
-        let (mut reader, writer) = split_into_frames(stream, MAX_FRAME_BYTES);
-        let receive_hello = async {
-            let generations: Generations = reader.receive_message().await?;
-            io::Result::Ok((generations, reader.receive_message().await?))
-        };
-        let Ok(Ok((generations, WorkerMessage::Hello(hello)))) =
-            timeout(HELLO_TIMEOUT, receive_hello).await
-        else {
-            return tracing::debug!("closed a session that did not start with a hello message");
-        };
-        // An outdated log repeats run ids and epochs, and its leader may have the same address.
+    /// Refuses a worker of another history, which repeats run ids and epochs. The leader of that
+    /// history may have had the same address.
+    async fn receive_first_message(
+        &self,
+        reader: &mut FrameReader,
+        writer: &mut FrameWriter,
+    ) -> anyhow::Result<WorkerMessage> {
+        let (generations, lineage): (Generations, _) = reader.receive_message().await?;
         let own = self.log.get_generations();
-        if own.is_outdated_by(&generations) || generations.is_outdated_by(&own) {
-            return tracing::debug!(?generations, "closed a session of another generation");
-        }
+        ensure!(
+            !own.is_outdated_by(&generations) && !generations.is_outdated_by(&own),
+            "the worker has other generations: {generations:?}"
+        );
+        let term = self.log.verify_lineage(lineage).await?;
+        writer.send_message(&term).await?;
+        ensure!(term.is_some(), "the log lacks {lineage:?}");
+        Ok(reader.receive_message().await?)
+    }
+
+    pub async fn run_session(&self, stream: Stream) {
+        let (mut reader, mut writer) = split_into_frames(stream, MAX_FRAME_BYTES);
+        let handshake = self.receive_first_message(&mut reader, &mut writer);
+        let hello = match timeout(HELLO_TIMEOUT, handshake).await {
+            Ok(Ok(WorkerMessage::Hello(hello))) => hello,
+            Ok(Err(error)) => return tracing::debug!(%error, "closed a session in its handshake"),
+            _ => {
+                return tracing::debug!("closed a session that did not start with a hello message");
+            }
+        };
         let (worker, (sender, queue)) = (hello.peer.id, create_message_queue());
         let generation = self.handle_input(|state, now| {
             state.last_generation += 1;

@@ -10,16 +10,19 @@ use futures::future::ready;
 use super::{CONNECT_TIMEOUT, Driver, disk_probe};
 use crate::log::Leader;
 use crate::net::{Service, create_message_queue, split_into_frames};
+use crate::raft::{SessionTerm, WorkerLineage};
 use crate::scheduler::{can_lose_every_worker, list_nodes_by_role};
 use crate::wire::MAX_FRAME_BYTES;
 
 /// The minimum time between two connection attempts to the same leader.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(300);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) async fn maintain_session(driver: Arc<Driver>) {
     let mut leaders = driver.context.log.watch_leader();
     let mut stall_timeout = disk_probe::INITIAL_STALL_TIMEOUT;
+    let mut last_term = None;
     while let Ok(Some(leader)) = leaders
         .wait_for(Option::is_some)
         .await
@@ -27,7 +30,9 @@ pub(super) async fn maintain_session(driver: Arc<Driver>) {
     {
         let retry_at = Instant::now() + RECONNECT_INTERVAL;
         let session = async {
-            if let Err(error) = run_session(&driver, &leader, &mut stall_timeout).await {
+            if let Err(error) =
+                run_session(&driver, &leader, &mut stall_timeout, &mut last_term).await
+            {
                 tracing::debug!(leader = leader.node_id, %error, "the session with the leader closed");
             }
             close_session(&driver);
@@ -62,6 +67,7 @@ async fn run_session(
     driver: &Arc<Driver>,
     leader: &Leader,
     stall_timeout: &mut Duration,
+    last_term: &mut Option<SessionTerm>,
 ) -> io::Result<()> {
     while driver.context.is_coordinator && !may_search(driver) {
         tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
@@ -72,10 +78,23 @@ async fn run_session(
         .network
         .connect(&leader.address, Service::Scheduler);
     let stream = tokio::time::timeout(CONNECT_TIMEOUT, connection).await??;
-    let (reader, mut writer) = split_into_frames(stream, MAX_FRAME_BYTES);
+    let (mut reader, mut writer) = split_into_frames(stream, MAX_FRAME_BYTES);
+    let log = &driver.context.log;
+    let lineage = WorkerLineage {
+        last_term: *last_term,
+        last_run: driver.state.lock().machine.iterate_active_runs().max(),
+    };
     writer
-        .send_message(&driver.context.log.get_generations())
+        .send_message(&(log.get_generations(), lineage))
         .await?;
+    let Some(term) = tokio::time::timeout(HANDSHAKE_TIMEOUT, reader.receive_message()).await??
+    else {
+        log.request_worker_restart();
+        return Err(io::Error::other(
+            "the leader's log lacks the lineage of this worker",
+        ));
+    };
+    *last_term = Some(term);
     let (sender, queue) = create_message_queue();
     driver.handle_input(|state, now| {
         state.session = Some(sender);

@@ -186,3 +186,22 @@ fn a_group_member_adds_a_node_and_the_file_keeps_its_owner() {
         (5, owner_id)
     );
 }
+
+#[test]
+fn a_reader_waits_for_a_writer_that_overwrites_the_file_in_place() {
+    let sandbox = Sandbox::new("");
+    sandbox.run_command("cluster init cluster --workers 2", 0);
+    let (directory, text) = (
+        sandbox.get_path("cluster"),
+        sandbox.read_file("cluster/cluster.toml"),
+    );
+    let lock = std::fs::File::open(&directory).unwrap();
+    lock.lock().unwrap();
+    sandbox.write_file("cluster/cluster.toml", &text[..text.len() / 2]);
+    let reader = std::thread::spawn(move || ClusterConfig::load(&directory));
+    // A reader that starts later only makes the test weaker.
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    sandbox.write_file("cluster/cluster.toml", text);
+    drop(lock);
+    assert_eq!(reader.join().unwrap().unwrap().nodes.len(), 5);
+}

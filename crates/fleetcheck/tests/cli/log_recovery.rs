@@ -322,3 +322,52 @@ fn a_node_whose_binary_was_replaced_restarts_after_renaming_its_log() {
         client.get_status().unwrap().members[node].is_current()
     });
 }
+
+#[test]
+fn an_old_disk_follows_a_leader_whose_removal_a_restore_has_undone() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    let run = save_run(&mut cluster.create_client());
+    wait_for_voters(&mut cluster.create_client(), 4);
+    copy_cluster_files(&sandbox, "restored");
+    let leader = cluster.get_status().leader.node_id as usize;
+    let backup = copy_log(&cluster, leader);
+    wait_until(|| cluster.create_client().remove_node(leader as u64).is_ok());
+    save_run(&mut cluster.create_client());
+    wait_for_voters(&mut cluster.create_client(), 3);
+    let old_log = copy_log(&cluster, 3);
+    wait_until(|| std::net::TcpStream::connect(cluster.get_address(leader)).is_err());
+    ((0..4).filter(|&node| node != leader)).for_each(|node| cluster.kill_node(node));
+    (0..4).for_each(|node| std::fs::remove_file(cluster.get_log_path(node)).unwrap());
+    std::fs::write(cluster.get_log_path(leader), backup).unwrap();
+    (0..4).for_each(|node| cluster.restart_node_with_options(node, "--cluster restored"));
+    let mut client = cluster.create_client_in("restored");
+    wait_until(|| {
+        client
+            .wait_for_run(run.get_handle(), Duration::ZERO)
+            .is_ok()
+    });
+    wait_for_voters(&mut client, 4);
+
+    cluster.kill_node(3);
+    std::fs::write(cluster.get_log_path(3), old_log).unwrap();
+    cluster.restart_node_with_options(3, "--cluster restored");
+    // The run that was saved after the backup is imported.
+    wait_until(|| client.list_runs(9).unwrap().len() == 2);
+    wait_for_voters(&mut client, 4);
+}
+
+#[test]
+fn cluster_up_waits_for_a_port_that_an_exiting_node_holds() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = TestCluster::start(&sandbox, 1);
+    cluster.kill_node(0);
+    let listener = std::net::TcpListener::bind(cluster.get_address(0)).unwrap();
+    drop(cluster);
+    std::fs::remove_file(sandbox.get_path("cluster/nodes.json")).unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_secs(1));
+        drop(listener);
+    });
+    save_run(&mut TestCluster::start(&sandbox, 1).create_client());
+}

@@ -32,7 +32,12 @@ pub fn wait_for_imports(cluster: &TestCluster) {
             .nodes
             .iter()
             .flat_map(|node| node.data_dir.read_dir().unwrap());
-        !files.any(|file| file.unwrap().path().extension() == Some("import-pending".as_ref()))
+        !files.any(|file| {
+            file.unwrap()
+                .file_name()
+                .to_string_lossy()
+                .starts_with("import-pending-")
+        })
     });
 }
 
@@ -254,18 +259,20 @@ fn a_client_of_restored_machine_images_never_gets_the_verdict_of_another_run() {
         let check = scope.spawn(|| sandbox.run_command("check violation.m --cluster old", 1));
         wait_until(|| old_client.list_runs(9).is_ok_and(|runs| runs.len() == 2));
         let handle = sandbox
-            .run_command("submit violation.m --cluster old", 0)
+            .run_command("submit violation.m --submitter image --cluster old", 0)
             .stdout;
         grown.signal_added_nodes(Signal::CONT);
         check.join().unwrap();
         handle
     });
 
+    (grown.cluster).restart_node_with_options(3, "--cluster current");
+    wait_for_voters(&mut grown.cluster.create_client_in("current"), 12);
     wait_for_imports(&grown.cluster);
     assert!(handle.starts_with("3-"));
     let output = sandbox.run_command(&format!("wait {handle} --cluster old --json"), 1);
     let result: serde_json::Value = serde_json::from_str(&output.stdout).unwrap();
-    assert_eq!(result["run_id"], 4);
+    assert_eq!(result["submitter"], "image");
     // No run has had both the id 3 and the checksum of the verified run 2.
     let verified_handle = grown.history[1].get_handle().to_string();
     let handle = verified_handle.replacen("2-", "3-", 1);

@@ -13,6 +13,7 @@ use super::MembershipManager;
 use crate::config::{ClusterConfig, NodeConfig, VoterPolicy};
 use crate::log::{ProposeError, RequestError};
 use crate::net::RevocationList;
+use crate::raft::lost_removals::replace_forked_log;
 use crate::raft::messages::{Generations, Reply, Request};
 use crate::raft::types::Payload;
 use crate::raft::voter_poll::RECOVERY_GRACE;
@@ -162,6 +163,9 @@ impl MembershipManager {
             || self.replica.is_leader()
         {
             sleep(self.replica.timing.heartbeat).await;
+        }
+        if replace_forked_log(&self.replica).await {
+            std::future::pending().await
         }
     }
 

@@ -200,10 +200,11 @@ async fn use_leader(
     observations.borrow_mut().submission_count += 1;
     let key = observations.borrow().submission_count.to_string();
     submission.key.clone_from(&key);
-    if let Ok(run) = member
-        .propose_command(Command::create_submit(submission))
-        .await
-    {
+    let mut command = Command::create_submit(submission);
+    if let Command::Submit { term, .. } = &mut command {
+        *term = member.get_unique_term();
+    }
+    if let Ok(run) = member.propose_command(command).await {
         let previous = observations.borrow_mut().acknowledged.insert(run, key);
         let last_run = acknowledged.keys().next_back();
         anyhow::ensure!(

@@ -1,15 +1,20 @@
 //! Restores from a backup, second formations, and old disks from before either.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use fleetcheck_testkit::seeds::check_seeds;
 
 use super::{World, count_voters, format_host};
-use crate::NodeId;
 use crate::config::{CLUSTER_FILE_NAME, ClusterConfig, VoterPolicy};
 use crate::raft::backup::get_marker_path;
+use crate::raft::history::{LogContent, LogSummary};
 use crate::raft::import::list_markers;
+use crate::raft::messages::{Generations, Message, Request};
+use crate::raft::types::Vote;
+use crate::raft::{SessionTerm, WorkerLineage};
+use crate::{Generation, NodeId, RunId};
 
 impl World {
     /// Stops the clients, and waits until every node holds all entries.
@@ -290,4 +295,99 @@ fn one_current_worker_ends_the_leader_of_a_restored_image() {
         !world.observations.borrow().members[&0].is_leader(),
         "the restored image still leads"
     );
+}
+
+#[test]
+fn a_leader_refuses_a_worker_whose_term_or_run_a_restore_has_discarded() {
+    fn verify_lineage(
+        world: &mut World,
+        last_term: Option<SessionTerm>,
+        last_run: Option<RunId>,
+    ) -> Option<SessionTerm> {
+        let lineage = WorkerLineage {
+            last_term,
+            last_run,
+        };
+        world.run_on_leader(async move |leader| leader.verify_lineage(lineage).await.unwrap())
+    }
+    let mut world = World::with_nodes(3, VoterPolicy::All);
+    world.wait_for_recovery();
+    world.pause_clients();
+    let kept_term = verify_lineage(&mut world, None, None);
+    let kept_run = world.run_on_leader(async |leader| leader.watch_state().borrow().last_run_id);
+    let (backup, acknowledged) = (
+        world.copy_log(0),
+        world.observations.borrow().acknowledged.clone(),
+    );
+    world.resume_clients();
+    world.restart_all_nodes();
+    world.wait_for_recovery();
+    let lost_term = verify_lineage(&mut world, kept_term, Some(kept_run + 1));
+    assert!(lost_term.is_some() && lost_term != kept_term);
+
+    world.pause_clients();
+    world.observations.borrow_mut().acknowledged = acknowledged;
+    world.restore_backup(0, backup, Duration::ZERO);
+    world.resume_clients();
+    assert!(verify_lineage(&mut world, kept_term, Some(kept_run)).is_some());
+    assert_eq!(
+        verify_lineage(&mut world, kept_term, Some(kept_run + 1)),
+        None
+    );
+    assert_eq!(verify_lineage(&mut world, lost_term, None), None);
+}
+
+/// Sends the requests of a leader of the lost history to every restored follower, for `duration`.
+fn send_from_lost_leader(world: &mut World, generation: &Generation, duration: Duration) {
+    let message = Arc::new(Message {
+        sender_generations: Generations {
+            stored: generation.clone(),
+            settled: generation.clone(),
+        },
+        leader: Some(Vote::new_committed(1000.into(), 5)),
+        is_large: false,
+        request: Request::VerifyLeader(LogSummary {
+            content: LogContent {
+                committed_length: 1,
+                has_runs: true,
+            },
+            ..LogSummary::default()
+        }),
+    });
+    world.run_on_leader(async move |sender| {
+        for (node, config) in sender.replica.config.iter_nodes().take(5) {
+            let transport = sender.replica.transport.clone();
+            let (target, message) = (
+                transport.create_target(node, &config.address),
+                message.clone(),
+            );
+            let send_requests = async move {
+                loop {
+                    let call = (transport.router.links).call_directly(
+                        target.clone(),
+                        message.clone(),
+                        duration,
+                    );
+                    tokio::join!(call, tokio::time::sleep(Duration::from_millis(200)));
+                }
+            };
+            if node != sender.replica.node_id {
+                tokio::spawn(tokio::time::timeout(duration, send_requests));
+            }
+        }
+    });
+    world.advance_time(duration);
+}
+
+#[test]
+fn only_a_leader_that_keeps_its_quorum_replaces_a_restored_log() {
+    let later_generation = Generation::default().create_successor(7, Default::default());
+    for generation in [Generation::default(), later_generation] {
+        let mut world = restore_before_addition(VoterPolicy::All, 5);
+        send_from_lost_leader(&mut world, &generation, Duration::from_secs(18));
+        assert_eq!(world.observations.borrow().replaced_nodes, [0; 0]);
+        world.wait_for_new_runs();
+        send_from_lost_leader(&mut world, &generation, Duration::from_secs(40));
+        assert!(!world.observations.borrow().replaced_nodes.is_empty());
+    }
 }

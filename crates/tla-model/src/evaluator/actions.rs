@@ -185,7 +185,12 @@ fn resume_action(evaluator: &mut Evaluator, rest: &Continuation) -> Fallible<()>
             };
             let rest = rest.replace_work(Work::Elements(register, body, set, index + 1, rest));
             evaluator.bind_register(register, element, |evaluator| {
-                grow_stack(|| run_action(evaluator, body, &rest))
+                // As for conjuncts, a disjunction has no branches once every variable is assigned.
+                grow_stack(|| match evaluator.primed.contains(&Value::NONE) {
+                    true => run_action(evaluator, body, &rest),
+                    false if evaluator.evaluate_condition(body)? => resume_action(evaluator, &rest),
+                    false => Ok(()),
+                })
             })
         }
     }

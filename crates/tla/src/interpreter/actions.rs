@@ -238,7 +238,7 @@ fn solve_universal(
     proceed: Continuation,
 ) -> Result<bool> {
     let Some((bound, other_bounds)) = bounds.split_first() else {
-        return solve_formula(body, environment, proceed);
+        return solve_conjuncts(std::slice::from_ref(body), environment, proceed);
     };
     let initial = environment.context;
     for (index, element) in sets[0].iter().enumerate().skip(index) {

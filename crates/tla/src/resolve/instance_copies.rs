@@ -34,14 +34,15 @@ pub fn prevent_capture(
 ) -> Result<()> {
     let specification = &*resolver.specification;
     let enclosing = Vec::from_iter(specification.list_enclosing_instances(site));
-    // Where a call enters an instance, a parameter or a `LET` definition may stand for any variable.
+    // Where a call enters an instance, a local or an overridden definition may stand for any variable.
     if let ExprKind::Call(id, arguments) = &node.kind
         && (specification.list_enclosing_instances(resolver.origins[*id].instance))
             .any(|it| is_foreign(resolver, &enclosing, it))
     {
-        let has_unknown_argument = arguments
-            .iter()
-            .any(|it| it.contains_node(&|node| is_unknown_local(resolver, node)));
+        let has_unknown_argument = (arguments.iter())
+            .any(|it| it.contains_node(&|node| is_unknown_local(resolver, node)))
+            || (collect_reachable(resolver, arguments).callers.keys())
+                .any(|&id| is_overridden(resolver, id));
         redirect_call(resolver, &enclosing, node, has_unknown_argument)?;
     }
     match resolver.copied_instances.is_empty() {
@@ -53,6 +54,12 @@ pub fn prevent_capture(
 /// Whether `node` refers to a parameter or a `LET` definition.
 fn is_unknown_local(resolver: &Resolver, node: &Expr) -> bool {
     matches!(node.kind, ExprKind::Local(local, _) if !resolver.bound_variables.contains(&local))
+}
+
+/// Whether the configuration may replace the body of definition `id`, which happens after resolution.
+fn is_overridden(resolver: &Resolver, id: DefinitionId) -> bool {
+    let name = resolver.specification.definitions[id].name.as_str();
+    (resolver.config.overrides.iter()).any(|it| it.name.text.rsplit('!').next() == Some(name))
 }
 
 /// Whether `instance` substitutes variables and is none of the `enclosing` ones.
@@ -91,38 +98,61 @@ fn redirect_call(
 /// operator argument or a `LET` definition of `node`, that needs the expansion of `node`.
 fn separate_copies(resolver: &mut Resolver, enclosing: &[usize], node: &mut Expr) -> Result<()> {
     redirect_call(resolver, enclosing, node, false)?;
-    let Some(mut expansion) = expand_node(resolver, node) else {
+    if expand_node(resolver, node).is_none() {
         return Ok(());
-    };
-    resolver.copied_node_count += expansion.count_nodes();
-    if resolver.copied_node_count > EXPANSION_LIMIT {
-        let feature = format!(
-            "expanding more than {EXPANSION_LIMIT} expressions around the ENABLED of an instance"
-        );
-        return Err(Diagnostic::unsupported(node.span, feature));
     }
-    let mut enclosing = enclosing.to_vec();
-    if let ExprKind::Call(id, _) = node.kind {
-        enclosing.extend(
-            (resolver.specification).list_enclosing_instances(resolver.origins[id].instance),
-        );
-    }
-    let definition_count = resolver.origins.len();
-    separate_tree(resolver, &enclosing, &mut expansion)?;
+    let (mut expansion, definition_count) = (node.clone(), resolver.origins.len());
+    expand_tree(resolver, enclosing.to_vec(), &mut expansion, &mut 0)?;
     if resolver.origins.len() > definition_count {
         *node = expansion;
     }
     Ok(())
 }
 
-/// Applies `separate_copies` to each node of `root`, innermost first.
-fn separate_tree(resolver: &mut Resolver, enclosing: &[usize], root: &mut Expr) -> Result<()> {
+/// Expands each node of `root`, and then redirects its calls, innermost first. Adds to `node_count`.
+fn expand_tree(
+    resolver: &mut Resolver,
+    mut enclosing: Vec<usize>,
+    root: &mut Expr,
+    node_count: &mut usize,
+) -> Result<()> {
+    while let Some(expansion) = expand_node(resolver, root) {
+        *node_count += expansion.count_nodes().saturating_sub(root.count_nodes());
+        if *node_count > EXPANSION_LIMIT {
+            let feature = format!(
+                "expanding more than {EXPANSION_LIMIT} expressions around the ENABLED of an instance"
+            );
+            return Err(Diagnostic::unsupported(root.span, feature));
+        }
+        if let ExprKind::Call(id, _) = root.kind {
+            let instance = resolver.origins[id].instance;
+            enclosing.extend(resolver.specification.list_enclosing_instances(instance));
+        }
+        *root = expansion;
+    }
     let mut children = Vec::new();
     root.visit_children_mut(|child| children.push(child));
     for child in children {
-        grow_stack(|| separate_tree(resolver, enclosing, child))?;
+        grow_stack(|| expand_tree(resolver, enclosing.clone(), child, node_count))?;
     }
-    separate_copies(resolver, enclosing, root)
+    redirect_call(resolver, &enclosing, root, false)
+}
+
+/// Whether a `LET` definition in `root` has parameters or occurs in an argument.
+fn passes_local_definition(root: &Expr) -> bool {
+    root.contains_node(&|node| {
+        let ExprKind::Let(definitions, _) = &node.kind else {
+            return false;
+        };
+        let is_defined = |it: &Expr| matches!(it.kind, ExprKind::Local(id, _) if definitions.iter().any(|it| it.0 == id));
+        definitions.iter().any(|it| !it.1.parameters.is_empty())
+            || node.contains_node(&|it| match &it.kind {
+                ExprKind::Call(_, arguments) | ExprKind::Local(_, arguments) => {
+                    arguments.iter().any(|it| it.contains_node(&is_defined))
+                }
+                _ => false,
+            })
+    })
 }
 
 /// If an operator argument or a `LET` definition of `node` can capture its own variables, returns `node`
@@ -141,14 +171,17 @@ fn expand_node(resolver: &Resolver, node: &Expr) -> Option<Expr> {
             let mut operators = arguments
                 .iter()
                 .filter(|it| matches!(it.kind, ExprKind::Lambda(..)));
-            let is_overridden = (resolver.config.overrides.iter())
-                .any(|it| it.name.text.rsplit('!').next() == Some(&callee.name));
-            (!callee.is_recursive && !is_overridden && operators.any(captures_itself))
-                .then(|| substitute_locals(&callee.body, &callee.parameters, arguments))
+            (!callee.is_recursive
+                && !is_overridden(resolver, *id)
+                && operators.any(captures_itself))
+            .then(|| substitute_locals(&callee.body, &callee.parameters, arguments))
         }
         ExprKind::Let(definitions, body) => {
             let index = (definitions.iter())
                 .position(|(_, it)| !it.is_recursive && captures_itself(&it.body))?;
+            if !passes_local_definition(node) {
+                return None;
+            }
             let mut others = definitions.clone();
             let (
                 local,

@@ -126,6 +126,8 @@ fn an_edited_operator_or_operand_of_an_algorithm_gives_a_warning() {
 } The next-state action follows. *)";
     let translation = r#"\* BEGIN TRANSLATION
 VARIABLES pc, count, limit, isDone
+vars == <<pc, count, limit, isDone>>
+ProcSet == {1}
 Init == /\ count = -1 /\ limit = 2 /\ isDone = FALSE
         /\ pc = [self \in {1} |-> "work"]
 work(self) == /\ pc[self] = "work"
@@ -134,7 +136,8 @@ work(self) == /\ pc[self] = "work"
               /\ isDone' = TRUE
               /\ pc' = [pc EXCEPT ![self] = "Done"]
               /\ limit' = limit
-Next == \E self \in {1} : work(self)
+Worker(self) == work(self)
+Next == \E self \in {1} : Worker(self)
 \* END TRANSLATION"#;
     for (old, new, expected) in [
         ("", "", None),
@@ -142,29 +145,37 @@ Next == \E self \in {1} : work(self)
         (
             "count <",
             "count =<",
-            Some("the algorithm has `count <= limit`"),
+            Some("the algorithm has `await count =< limit /\\ limit > 0`"),
         ),
         (
             "count < limit",
             "limit < count",
-            Some("the algorithm has `limit < count`"),
+            Some("the algorithm has `await limit < count /\\ limit > 0`"),
         ),
         (
             "count + 1",
             "count + 2",
-            Some("the algorithm has `count + 2`"),
+            Some("the algorithm has `count := count + 2`"),
         ),
-        (r"/\", r"\/", Some(r"the algorithm has `limit \/ limit`")),
+        (
+            r"/\",
+            r"\/",
+            Some(r"the algorithm has `await count < limit \/ limit > 0`"),
+        ),
         (
             ":= TRUE",
             ":= ~isDone",
-            Some("the algorithm has `isDone := ~`"),
+            Some("the algorithm has `isDone := ~isDone`"),
         ),
-        ("process", "fair process", Some("the algorithm has `fair`")),
+        (
+            "process",
+            "fair process",
+            Some("the algorithm has `fair process (Worker \\in {1})`"),
+        ),
         (
             r" /\ limit > 0",
             "",
-            Some("the translation has `limit > 0`"),
+            Some("the algorithm has `count := count + 1`"),
         ),
     ] {
         let body = format!("{}\n{translation}", algorithm.replacen(old, new, 1));
@@ -233,8 +244,7 @@ fn an_argument_from_outside_an_instance_keeps_its_mapping_under_enabled() {
 }
 
 #[test]
-#[should_panic(expected = "no warning")]
-fn known_issue_reordered_statements_of_an_algorithm_give_a_warning() {
+fn reordered_statements_of_an_algorithm_give_a_warning() {
     let body = r"(* --algorithm Main { variables a = 0, b = 0; { loop: while (TRUE) { b := a; a := 1 } } } *)
 \* BEGIN TRANSLATION
 VARIABLES a, b
@@ -302,4 +312,39 @@ IsSmall == x < 2";
     let sandbox = create_sandbox(body, "INIT Init NEXT Next INVARIANT IsSmall");
     let result = sandbox.run_command("check Main.tla --json", 1).parse_json();
     assert_eq!(result["violation"]["length"], 2);
+}
+
+#[test]
+fn an_edit_of_the_control_flow_or_a_declaration_of_an_algorithm_gives_a_warning() {
+    let text = include_str!("../fixtures/translated_algorithm.tla");
+    for (old, new) in [
+        ("", ""),
+        ("x := 1; y := x", "y := x; x := 1"),
+        ("x := 1; y := x", "x := 1 || y := x"),
+        ("x := 1; y := x", "x := 1; split: y := x"),
+        ("await x > 0", "skip"),
+        ("goto start", "goto pick"),
+        ("pick:-", "pick:"),
+        ("start:+", "start:"),
+        ("fair process", "fair+ process"),
+        ("fair process", "process"),
+        ("Double(y, x + 1)", "Double(x, y + 1)"),
+        ("v := e * 2", "v := 2 * e"),
+        ("call Store(x, y)", "call Store(y, x)"),
+        ("while (x < 2)", "if (x < 2)"),
+        ("{1, 2}", "{2}"),
+        ("x = 0, y = 1", "x = 1, y = 0"),
+        ("x < y }", "y < x }"),
+    ] {
+        let sandbox = create_sandbox("", "SPECIFICATION Spec CONSTANT defaultInitValue = none");
+        sandbox.write_file("Main.tla", text.replacen(old, new, 1));
+        let mut command = sandbox.create_command("check Main.tla --max-depth 1 --json");
+        let result = crate::support::Output::from(command.output().unwrap()).parse_json();
+        let warning = result["warnings"][0].as_str().unwrap_or_default();
+        assert_eq!(
+            warning.contains("where the translation differs"),
+            old != new,
+            "`{new}`: {warning}"
+        );
+    }
 }

@@ -8,7 +8,7 @@ use crate::{Diagnostic, Result, Span};
 pub struct Cursor<'a> {
     /// Ends with `TokenKind::End`.
     tokens: &'a [Token],
-    pub(super) index: usize,
+    pub(crate) index: usize,
     /// The column of the innermost bulleted list. A token at or left of it ends the list item.
     pub(super) bullet_column: u32,
     pub(super) depth: usize,

@@ -11,4 +11,5 @@ mod proofs;
 mod units;
 
 pub use cursor::Cursor;
-pub use units::parse_module;
+pub use expressions::parse_expression;
+pub use units::{parse_let_unit, parse_module};

@@ -1,0 +1,117 @@
+//! Detects a PlusCal translation that does not match its algorithm.
+
+mod algorithm;
+mod declarations;
+mod fairness;
+mod matcher;
+mod statements;
+mod steps;
+mod term;
+
+use itertools::Itertools;
+
+use self::matcher::Matcher;
+use crate::syntax::lexer::{TokenKind, tokenize_text};
+use crate::syntax::{Cursor, parse_module};
+use crate::{Span, Specification};
+
+/// The number of characters of the algorithm that a warning quotes.
+const EXCERPT_LENGTH: usize = 60;
+
+/// Adds a warning for each source file whose translation is stale.
+pub(crate) fn check_translations(specification: &mut Specification) {
+    for file in 0..specification.sources.len() {
+        if let Some((offset, reason)) = find_mismatch(&specification.sources[file].text) {
+            let span = Span {
+                file: file as u32,
+                start: offset as u32,
+                end: offset as u32,
+            };
+            let message = format!(
+                "{reason}; only the translation is checked, so run the PlusCal translator again"
+            );
+            specification.add_warning(span, &message);
+        }
+    }
+}
+
+/// Returns the offset of the translation's header, and why the translation is stale.
+fn find_mismatch(text: &str) -> Option<(usize, String)> {
+    let offset = text.find("BEGIN TRANSLATION")?;
+    let (header, rest) = text[offset..].split_once('\n')?;
+    let translation = &rest[..rest[..rest.find("END TRANSLATION")?].rfind('\n')?];
+    let checksum = crc32fast::hash(translation.lines().collect::<String>().as_bytes());
+    let recorded = (header.split_once("chksum(tla) = \""))
+        .and_then(|(_, digits)| u32::from_str_radix(digits.split('"').next()?, 16).ok());
+    let reason = match recorded.is_some_and(|recorded| recorded != checksum) {
+        true => "the translation does not have its checksum".to_owned(),
+        false => compare_algorithm(text, translation)?,
+    };
+    Some((offset, reason))
+}
+
+/// Returns a difference between `translation` and the algorithm in `file_text`. The recorded checksum of
+/// the algorithm is of no use, because it depends on the translator's internal syntax tree.
+fn compare_algorithm(file_text: &str, translation: &str) -> Option<String> {
+    let is_header = |text: &str| {
+        let rest = text.strip_prefix("fair").map_or(text, str::trim_start);
+        (rest.strip_prefix("algorithm")).is_some_and(|it| it.starts_with(char::is_whitespace))
+    };
+    let mut starts = file_text.match_indices('-').map(|(index, _)| index + 1);
+    let start =
+        starts.find(|&it| file_text[..it].ends_with("--") && is_header(&file_text[it..]))?;
+    // TLA+ has no token for `;`, and the statements are unambiguous without it.
+    let text = file_text[start..].replace(';', " ");
+    let module_text =
+        format!("---- MODULE Translation ----\n{translation}\n====").replace(';', " ");
+    let module = parse_module(&mut Cursor::new(&tokenize_text(&module_text, 0).ok()?)).ok()?;
+    // Any text may follow the algorithm.
+    let tokens = tokenize_text(&text, 0)
+        .or_else(|error| tokenize_text(&text[..error.span.map_or(0, |it| it.start as usize)], 0));
+    let mut tokens = tokens.ok()?;
+    for token in &mut tokens {
+        // As identifiers, these end an expression.
+        if let TokenKind::Symbol(symbol @ (":=" | "||")) = token.kind {
+            token.kind = TokenKind::Identifier(symbol.to_owned());
+        }
+    }
+    let count_lines = |span: Span| {
+        file_text[..start + span.start as usize]
+            .matches('\n')
+            .count()
+            + 1
+    };
+    let algorithm = match algorithm::parse_algorithm(&tokens) {
+        Ok(algorithm) => algorithm,
+        Err(error) => {
+            let (line, message) = (count_lines(error.span?), error.message);
+            return Some(format!(
+                "the algorithm has an error on line {line}: {message}"
+            ));
+        }
+    };
+    let matcher = Matcher::new(&algorithm, &module.units, list_options(file_text));
+    let span = declarations::compare_declarations(&matcher)
+        .and_then(|()| steps::compare_steps(&matcher))
+        .and_then(|()| fairness::compare_fairness(&matcher))
+        .err()?;
+    let excerpt = text[span.start as usize..span.end as usize]
+        .split_whitespace()
+        .join(" ");
+    Some(format!(
+        "the algorithm has `{excerpt:.EXCERPT_LENGTH$}` on line {}, where the translation differs",
+        count_lines(span)
+    ))
+}
+
+/// Lists the words in the translator's `options (...)` statement.
+fn list_options(file_text: &str) -> Vec<&str> {
+    let mut parts = file_text.split("options").skip(1);
+    let options = parts.find_map(|it| it.trim_start().strip_prefix('(')?.split(')').next());
+    Vec::from_iter(
+        options
+            .unwrap_or_default()
+            .split(|it: char| !it.is_alphanumeric() && it != '_')
+            .filter(|it| !it.is_empty()),
+    )
+}

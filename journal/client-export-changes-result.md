@@ -6,7 +6,11 @@
   which may not fail.
 - **Fix:** Aliases evaluate the bounds of a `for` once if they have a call, and replaced bounds are not rewritten again.
   Quantifiers within a bound get their own guards, up to three levels deep.
-- **Not fixed:** Rumur cannot catch a failure, so a failing `terminal` stays an error there. An expression has no aliases, so
-  a `forall` or `exists` whose bound writes a variable gets no guard. Rumur reports an error if its interval is empty.
-- **Test:** `result_details::exported_loop_*` and `exported_quantifier_*`, and `known_issue_exported_*` as expected failures.
+  A quantifier whose bound writes a variable passes its bounds through variables that are undefined in every state.
+  The guard of a `terminal` first tests its operands, indexes and divisors. Rumur takes `&` and `|` for logical operators after
+  an operand of a named type, so that gets `+ 0`. The semicolon of a removed `leadsto` may follow a comment.
+- **Not fixed:** A `terminal` that fails within a function or an enclosing alias, or in a quantifier before a value that decides, stays an
+  error in Rumur. That needs a checked copy of each function. Rumur also refuses a chained `? :` in a type or a local constant, and aborts
+  on `ruleset i := a to b`.
+- **Test:** `result_details::exported_*`, `rumur::rumur_agrees_on_exported_models`, and `known_issue_exported_*` as an expected failure.
 - **Cost:** None.

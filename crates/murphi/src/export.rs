@@ -1,6 +1,8 @@
 //! Rewrites a model in the plain dialect of Rumur. Every line keeps its number.
 
-use std::collections::HashSet;
+mod failures;
+
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use fleetcheck_model::ir::RECURSION_STACK_BYTES;
@@ -9,21 +11,39 @@ use itertools::Itertools;
 use crate::TypedModel;
 use crate::syntax::{ast, parse_items, tokenize_source};
 use crate::typed::{
-    Call, Domain, Expression, ExpressionKind, Quantifier, Span, Statement, StatementKind,
-    VariableId, VariableKind,
+    BinaryOperator, Call, Domain, Expression, ExpressionKind, Quantifier, Span, Statement,
+    StatementKind, VariableId, VariableKind,
 };
 
 /// A guard copies its bounds, so the text grows exponentially with the depth of guarded bounds.
 const MAX_BOUND_DEPTH: usize = 3;
+
+/// Passes the bounds of a quantifier from its guard to its header, since an expression has no aliases.
+/// The variables are undefined in every state. `store_loop_bounds` returns whether the interval has values.
+const BOUND_STORAGE: &str = "type LoopBound_: -4611686018427387903..4611686018427387903; \
+    var loop_bounds_: array [0..2] of LoopBound_; \
+    function store_loop_bounds_(first, last, step: LoopBound_): boolean; begin \
+      if (step > 0 & first > last) | (step < 0 & first < last) then return false; end; \
+      loop_bounds_[0] := first; loop_bounds_[1] := last; loop_bounds_[2] := step; return true; end; \
+    function take_loop_bound_(index: 0..2): LoopBound_; var bound: LoopBound_; begin \
+      bound := loop_bounds_[index]; undefine loop_bounds_[index]; return bound; end; ";
 
 /// Returns the text of `model` with its constant overrides applied, without fairness and `leadsto`,
 /// and with each `terminal` as a rule that changes nothing. It has the same states.
 pub fn export_model(model: &TypedModel) -> String {
     stacker::grow(RECURSION_STACK_BYTES, || {
         let mut exporter = Exporter::new(model);
+        let tokens = tokenize_source(&model.source).expect("the model was parsed before");
+        exporter.semicolon_ends = (tokens.iter().tuple_windows())
+            .filter(|(_, next)| model.get_text(next.span) == ";")
+            .map(|(token, next)| (token.span.end, next.span.end))
+            .collect();
         exporter.rewrite_code();
         exporter.rewrite_items(&parse_items(&model.source).expect("the model was parsed before"));
-        let output = exporter.apply_edits(0..model.source.len());
+        let mut output = exporter.apply_edits(0..model.source.len());
+        if output.contains("store_loop_bounds_(") && !model.source.contains(BOUND_STORAGE) {
+            output.insert_str(0, BOUND_STORAGE);
+        }
         output.split('\n').map(replace_separators).join("\n")
     })
 }
@@ -61,6 +81,8 @@ struct Exporter<'m> {
     replaced_spans: HashSet<Span>,
     /// For each function, the global variables and `var` parameters that it may write.
     function_writes: Vec<HashSet<VariableId>>,
+    /// The end of each semicolon, by the end of the token before it.
+    semicolon_ends: HashMap<u32, u32>,
     /// The number of bounds around the text that is rewritten.
     bound_depth: usize,
 }
@@ -73,6 +95,7 @@ impl<'m> Exporter<'m> {
             visited_spans: HashSet::new(),
             replaced_spans: HashSet::new(),
             function_writes: vec![HashSet::new(); model.functions.len()],
+            semicolon_ends: HashMap::new(),
             bound_depth: 0,
         }
     }
@@ -118,8 +141,11 @@ impl<'m> Exporter<'m> {
                     self.replace_text(fairness.span.start, fairness.span.end, "");
                 }
                 ast::ItemKind::Property(ast::Property { goal: Some(_), .. }) => {
-                    let has_semicolon = self.model.source[span.end as usize..].starts_with(';');
-                    let end = span.end + u32::from(has_semicolon);
+                    let end = self
+                        .semicolon_ends
+                        .get(&span.end)
+                        .copied()
+                        .unwrap_or(span.end);
                     self.replace_text(span.start, end, "/* Rumur cannot check `leadsto`. */");
                 }
                 ast::ItemKind::Property(property)
@@ -128,12 +154,17 @@ impl<'m> Exporter<'m> {
                     let condition = property.condition.span;
                     let name = property.name.as_deref().unwrap_or_default();
                     let name = name.replace(['"', '”', '\\', '\n'], " ");
+                    let mut terminals = self.model.terminals.iter();
+                    let (opening, closing) = (terminals
+                        .find(|it| it.condition.span.start == condition.start))
+                    .and_then(|it| self.format_success_test(&it.condition))
+                    .map_or((String::new(), ""), |test| (format!("{test} & ("), ")"));
                     self.replace_text(
                         span.start,
                         condition.start,
-                        format!("rule \"terminal: {name}\" "),
+                        format!("rule \"terminal: {name}\" {opening}"),
                     );
-                    self.replace_text(condition.end, span.end, " ==> begin end");
+                    self.replace_text(condition.end, span.end, format!("{closing} ==> begin end"));
                 }
                 ast::ItemKind::Ruleset(_, items) | ast::ItemKind::Alias(_, items) => {
                     self.rewrite_items(items)
@@ -280,8 +311,20 @@ impl<'m> Exporter<'m> {
         if let Some(opening) = &opening {
             self.insert_text(expression.span.start, opening);
         }
-        for operand in expression.kind.list_operands() {
+        // Rumur takes `&` and `|` for logical operators if the left operand has a named type.
+        let is_bitwise = matches!(
+            expression.kind,
+            ExpressionKind::Binary(BinaryOperator::BitAnd | BinaryOperator::BitOr, ..)
+        );
+        for (index, operand) in expression.kind.list_operands().into_iter().enumerate() {
+            let is_converted = is_bitwise && index == 0;
+            if is_converted {
+                self.insert_text(operand.span.start, "((");
+            }
             self.rewrite_expression(operand);
+            if is_converted {
+                self.insert_text(operand.span.end, ") + 0)");
+            }
         }
         if opening.is_some() {
             self.insert_text(expression.span.end, ")");
@@ -293,11 +336,14 @@ impl<'m> Exporter<'m> {
     fn guard_interval(&mut self, quantifier: &Quantifier) -> Option<String> {
         let bounds =
             get_stepped_bounds(quantifier).filter(|_| self.bound_depth <= MAX_BOUND_DEPTH)?;
-        // The condition would repeat the write, and an expression has no aliases to avoid that.
-        if (bounds.iter()).any(|it| !self.list_expression_writes(it).is_empty()) {
-            return None;
-        }
         let texts = bounds.map(|bound| format!("({})", self.format_bound(bound)));
+        // A copy of a bound would repeat its write.
+        if (bounds.iter()).any(|it| !self.list_expression_writes(it).is_empty()) {
+            for (index, bound) in bounds.into_iter().enumerate() {
+                self.replace_bound(bound, format!("take_loop_bound_({index})"));
+            }
+            return Some(format!("store_loop_bounds_({} + 0)", texts.join(" + 0, ")));
+        }
         Some(self.guard_bounds(bounds[1], texts))
     }
 

@@ -147,12 +147,6 @@ fn exported_quantifier_within_a_bound_is_guarded() {
     );
 }
 
-#[test]
-#[should_panic(expected = "unguarded")]
-fn known_issue_exported_quantifier_with_a_writing_bound_is_guarded() {
-    assert_quantifier_is_guarded("x := exists j := 2 to take() by 1 do true end ? 2 : 1;");
-}
-
 /// The expected lines are TLC's.
 #[test]
 fn printed_level_is_that_of_the_state() {
@@ -168,9 +162,10 @@ Step == Next /\ PrintT(<<x, TLCGet("level")>>)"#;
 /// Known issue: a `terminal` that fails does not hold, but the guard that replaces it may not fail.
 #[test]
 #[should_panic(expected = "undefined")]
-fn known_issue_exported_terminal_may_read_an_undefined_value() {
+fn known_issue_exported_terminal_may_fail_within_a_function() {
     let sandbox = Sandbox::new(
-        "var owner: 0..1; startstate begin end; rule begin owner := 1; end; terminal owner = 1;",
+        "var owner: 0..1; function is_owner(): boolean; begin return owner = 1; end;
+        startstate begin end; rule begin owner := 1; end; terminal is_owner();",
     );
     sandbox.write_file("model.m", sandbox.run_command("export model.m", 0).stdout);
     sandbox.check_model("--deadlock off", 0);
@@ -189,4 +184,17 @@ Small == x[1] = 0"#;
     sandbox.run_command(&format!("check Main.tla {CLUSTER}"), 1);
     let response = create_http_agent().get(format!("{url}runs/1")).call();
     assert_eq!(response.unwrap().status(), 200);
+}
+
+#[test]
+fn assume_statements_are_listed_among_the_assumptions() {
+    let sandbox = Sandbox::new(
+        "var x: 0..3; startstate begin x := 0; end;
+        procedure check_limit(); begin assume x < 3; end;
+        rule begin check_limit(); if x > 0 then assume x < 2; end; x := x + 1; end;",
+    );
+    assert_eq!(
+        sandbox.check_model("--deadlock off", 0)["bounds"]["assumptions"],
+        json!(["assume statement on line 2", "assume statement on line 3"])
+    );
 }

@@ -4,7 +4,7 @@ mod instances;
 mod oracle;
 mod schema;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use fleetcheck_frontend::{
@@ -18,7 +18,7 @@ use crate::outline::ScopeTexts;
 use crate::symmetry::{
     analyze_symmetry, describe_scalarsets, format_scalarset, make_iteration_strict,
 };
-use crate::typed::{Header, Property, Rule, RulesetParameter, Span};
+use crate::typed::{Header, Property, Rule, RulesetParameter, Span, StatementKind};
 use crate::{LowerOptions, ModelError, TypedModel, lower_model, outline_model, parse_model};
 use schema::{Schema, StateEncoding, StateSchema};
 
@@ -152,6 +152,7 @@ fn create_outline(model: &TypedModel, variables: Vec<String>) -> Outline {
             .assumptions
             .iter()
             .map(|property| property.header.name.clone()))
+        .chain(list_assume_statements(model))
         .collect(),
         start_states: describe_rules(&model.start_states),
         rules: describe_rules(&model.rules),
@@ -198,4 +199,19 @@ fn describe_header(model: &TypedModel, header: &Header) -> Declaration {
 
 fn locate_line(line: u32) -> Location {
     Location { file: None, line }
+}
+
+/// Names the `assume` statements of `model` by their lines.
+fn list_assume_statements(model: &TypedModel) -> impl Iterator<Item = String> {
+    let rules = model.start_states.iter().chain(&model.rules);
+    let mut pending = Vec::from_iter(rules.flat_map(|rule| &rule.body));
+    pending.extend(model.functions.iter().flat_map(|function| &function.body));
+    let mut lines = BTreeSet::new();
+    while let Some(statement) = pending.pop() {
+        if let StatementKind::Assume(_) = statement.kind {
+            lines.insert(statement.span.line);
+        }
+        pending.extend(statement.kind.list_parts().1.into_iter().flatten());
+    }
+    (lines.into_iter()).map(|line| format!("assume statement on line {line}"))
 }

@@ -96,3 +96,43 @@ fn rumur_agrees_on_generated_models() {
     });
     statistics.assert_cases_occur(&["equal counts", "liveness violation", "equal trace length"]);
 }
+
+#[test]
+#[ignore = "needs rumur and a C compiler"]
+fn rumur_agrees_on_exported_models() {
+    for (items, state_count) in [
+        ("rule begin x := (x | 2) & 3; end;", 2),
+        (
+            "rule begin x := exists j := 2 to take() by 1 do true end ? 3 : x + 1; end; invariant x < 2;",
+            2,
+        ),
+        (
+            "rule begin x := exists j := 0 to take() by 1 do j = 1 end ? 1 : 3; end; invariant x < 2;",
+            2,
+        ),
+        (
+            "rule begin owner := 1; end; terminal (owner) = 1 & a[owner + 1] = 1 / x;",
+            2,
+        ),
+        (
+            "rule begin a[0] := 1; end; terminal forall i: 0..1 do a[i] = 1 end;",
+            2,
+        ),
+        (
+            "ruleset i: 0..1 do rule begin end; liveness x = i leadsto x = 0 /* Note */; end;",
+            1,
+        ),
+    ] {
+        let model = parse_text(&format!(
+            "type Value: 0..3; var x, owner: Value; a: array [0..1] of Value;
+            function take(): Value; begin x := 0; return 1; end;
+            startstate begin x := 0; end; {items}"
+        ));
+        let result = run_rumur(&fleetcheck_murphi::export_model(&model), DeadlockMode::Off);
+        assert_eq!(
+            (result.state_count, result.errors),
+            (state_count, Vec::new()),
+            "{items}"
+        );
+    }
+}

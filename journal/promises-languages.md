@@ -1,0 +1,15 @@
+# Caveats and contradictions in the documents: the languages and reductions
+
+An independent, model-run review of the documents listed these.
+
+| Item | Outcome |
+|---|---|
+| Caveat 4: `assume` statements are not among the assumptions | Fixed: each is listed by its line. Test: `result_details::assume_statements_*`. |
+| Caveat 6: no other checker has confirmed the largest counts | Unchanged. No comparison was run. |
+| Caveat 18: the default bounds of the outbox model | Unchanged: a limit of bounded checking. |
+| Caveat 19: the default reduction removes no states | Unchanged: it affects only speed. |
+| Contradiction 4: `--space sets` and the counterexample with `SYMMETRY` off | Open, and not examined. |
+| Contradiction 12: Rumur's verdict and transitions | The page now names the exceptions beside the promise. |
+| Contradiction 15: the default of `--symmetry` | Both pages already agree. |
+| Contradiction 16: the sum of the orbit sizes saturates | Unchanged. The ledger's counts are of orbits, and they end a run; the sum is only reported. |
+| Contradiction 17: encodings and the end of a comment | The language page now says what the product does. |

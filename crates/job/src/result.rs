@@ -114,7 +114,7 @@ pub struct Bounds {
     pub safety_only: bool,
     /// Every top-level constant with its value in this run, in source order.
     pub constants: Vec<Binding>,
-    /// The names of the top-level `assume` declarations.
+    /// The names of the `assume` declarations, and the lines of the `assume` statements.
     pub assumptions: Vec<String>,
     /// The fairness that the checked temporal properties assume.
     #[serde(default)]

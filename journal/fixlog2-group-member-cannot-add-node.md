@@ -11,5 +11,6 @@ the group.
 
 **Test.** `cluster_file::a_group_member_adds_a_node_and_the_file_keeps_its_owner`, which needs root.
 
-**Cost.** That write is not atomic: a crash can damage the file, and a concurrent reader can see part of it. A user who
+**Cost.** That write first reserves its space with blank lines, and a reader that sees part of it repeats under the lock
+(`a_reader_waits_for_a_writer_that_overwrites_the_file_in_place`). A power loss during the write can still tear the file. A user who
 may not write the file is told to repeat the command as its owner.

@@ -14,5 +14,5 @@ A worker then leads, as in `fixlog2-outdated-coordinators-never-elect`. Until th
 
 **Cost.** None.
 
-**Later change.** Since a log [records its restores](fixlog3-late-nodes-undo-restore.md), one announcement is enough:
+**Later change.** Since a log [records its restores](fixlog3-late-nodes-undo-restore.md), one announcement is enough if the cluster has tripled:
 `one_current_worker_ends_the_leader_of_a_restored_image`.

@@ -10,7 +10,7 @@ three returned with their own files, the restored nodes renamed their logs.
 
 **Fix.** A node that leads from a backup commits a random *restore id*, and each later generation id contains it. A successor
 of the log's generation without that id is from the history that the restore has discarded. Nodes ignore its announcements, and a poll counts the
-nodes on the other side of a restore as missing. So announcements need no count, and none is kept.
+nodes on the other side of a restore as missing.
 
 **Rejected.** A restore could start a generation of its own. Every cluster file would then get it, and a second restore of the
 same backup would need the old files although no node was added or removed.
@@ -18,4 +18,4 @@ same backup would need the old files although no node was added or removed.
 **Test.** `simulation::restores::three_nodes_that_missed_a_restore_do_not_undo_it`.
 
 **Cost.** One more entry per restore. Two restore ids are equal with a probability of 2^-15. A backup that is copied beside `log.used` counts
-as a machine image, so one node with a later generation ends its leader; its runs are then [imported](durability-restored-images-lose-results.md).
+as a machine image, so [nodes with a later generation](fixlog-one-late-node-replaces-leaders.md) can end its leader; its runs are then [imported](durability-restored-images-lose-results.md).

@@ -1,6 +1,7 @@
 //! Takes snapshots, and purges the entries that they replace.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
@@ -14,6 +15,8 @@ use crate::log::LogState;
 
 /// A snapshot needs this many new entries, and as many entries before it are kept.
 const MIN_ENTRY_COUNT: u64 = 64;
+/// Fewer entries cause a snapshot if their JSON exceeds this. A restart decodes them all at once.
+const MAX_REPLAY_BYTES: usize = 4 << 20;
 /// The limit on the entries that are kept for a slow follower.
 const MAX_KEPT_ENTRY_COUNT: u64 = 1 << 14;
 /// No entries are kept for a follower that has been silent for this long.
@@ -34,12 +37,15 @@ pub async fn compact_log(
         let entry_count = get_applied_index(raft).saturating_sub(get_snapshot_index(raft));
         let has_deletion = state.deleted_runs != deleted_runs;
         let queue_cost = ENTRIES_PER_QUEUED_RUN * state.queue.len() as u64;
-        if !has_deletion && entry_count < MIN_ENTRY_COUNT.max(queue_cost) {
+        let has_large_entries =
+            entry_count > 0 && disk.appended_bytes.load(Ordering::Relaxed) > MAX_REPLAY_BYTES;
+        if !has_deletion && !has_large_entries && entry_count < MIN_ENTRY_COUNT.max(queue_cost) {
             // Entries that change no run count too.
             _ = tokio::time::timeout(PURGE_DELAY, states.changed()).await;
             continue;
         }
         deleted_runs.clone_from(&state.deleted_runs);
+        disk.appended_bytes.store(0, Ordering::Relaxed);
         _ = raft.trigger().snapshot().await;
         sleep(PURGE_DELAY).await;
         // The entries of a deleted run hold its model and its result.

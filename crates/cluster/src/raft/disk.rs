@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -28,6 +29,8 @@ pub struct Disk {
     /// runtime once the node has started.
     pub store: Arc<Store>,
     pub(super) history: Arc<HistoryTracker>,
+    /// The length of the JSON of the entries that were appended since the last snapshot began.
+    pub(super) appended_bytes: Arc<AtomicUsize>,
     tasks: mpsc::UnboundedSender<Task>,
     progress: Arc<Mutex<Progress>>,
     failure: watch::Sender<Option<String>>,
@@ -40,6 +43,7 @@ impl Disk {
         let disk = Self {
             store: Arc::new(store),
             history: Arc::default(),
+            appended_bytes: Arc::default(),
             tasks,
             progress: Arc::default(),
             failure: watch::Sender::new(None),

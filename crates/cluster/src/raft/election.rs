@@ -93,7 +93,9 @@ impl Elections {
         let removed_nodes = config.read_removed_nodes().unwrap_or_default();
         let nodes = (config.iter_nodes()).filter(|(id, _)| !removed_nodes.contains(id));
         let nodes: BTreeMap<_, _> = nodes.map(|(id, node)| (id, node.clone())).collect();
-        if nodes.get(&self.replica.node_id)?.role != Role::Coordinator {
+        let role = nodes.get(&self.replica.node_id)?.role;
+        let has_coordinator = nodes.values().any(|node| node.role == Role::Coordinator);
+        if role != Role::Coordinator && (has_coordinator || !config.voters.includes(role)) {
             return None;
         }
         let mut membership = Membership::new(config.voters.select_nodes(&nodes), nodes);

@@ -12,13 +12,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Once};
 
 use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
 use tokio::task::JoinHandle;
+use tokio::time::{Duration, Instant};
 
 use super::membership_manager::MembershipManager;
 use super::messages::Generations;
 use super::replica::Replica;
 use crate::config::NodeConfig;
 use crate::{Generation, NodeId};
+
+const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(60);
 
 /// The cause with which a member stops so that its log can be replaced.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -48,6 +52,8 @@ struct FileUpdate {
 pub struct GenerationFence {
     replica: Arc<Replica>,
     conflict_warning: Once,
+    /// The proven generation of each node that has announced one that this log lacks, and when.
+    announcements: Mutex<BTreeMap<NodeId, (Generation, Instant)>>,
 }
 
 impl GenerationFence {
@@ -55,6 +61,7 @@ impl GenerationFence {
         Self {
             replica,
             conflict_warning: Once::new(),
+            announcements: Mutex::default(),
         }
     }
 
@@ -81,13 +88,26 @@ impl GenerationFence {
         }
     }
 
-    /// Adopts the generation of `sender`, unless that node has missed a restore. Only a leader is
-    /// certain to know of the last restore.
-    pub fn record_announcement(&self, sender: &Generations) {
-        if self.replica.is_leader()
-            && !self.replica.is_backup()
-            && !self.replica.get_position().has_discarded(&sender.settled)
+    /// Adopts the generation of `sender`, unless that node may have missed a restore. Not every restore
+    /// is recorded, so one node suffices only if this log's nodes can be the old third of its generation.
+    /// Otherwise more than a third must announce it.
+    pub fn record_announcement(&self, node_id: NodeId, sender: &Generations) {
+        // Only a leader is certain to know of the last restore.
+        if !self.replica.is_leader()
+            || self.replica.is_backup()
+            || self.replica.get_position().has_discarded(&sender.settled)
         {
+            return;
+        }
+        let generation = sender.get_proven();
+        let mut announcements = self.announcements.lock();
+        announcements.insert(node_id, (generation.clone(), Instant::now()));
+        let holders = announcements.values().filter(|(other, time)| {
+            other.includes(&generation) && time.elapsed() < ANNOUNCEMENT_LIFETIME
+        });
+        let own_count = self.replica.config.nodes.len();
+        let max_old_count = generation.get_node_count().max(own_count) / 3;
+        if own_count <= max_old_count || holders.count() > max_old_count {
             self.adopt_generation(sender);
         }
     }

@@ -5,6 +5,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::Result;
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -225,6 +226,9 @@ impl RaftLogStorage<Types> for LogStore {
             let index = entry.log_id.index;
             let row = encode_row(&entry).map_err(io::Error::other)?;
             let length = get_decoded_length(&row).map_err(io::Error::other)?;
+            self.disk
+                .appended_bytes
+                .fetch_add(length, Ordering::Relaxed);
             self.tail.lock().insert(index, (entry, length));
             rows.push((index, row));
         }

@@ -145,8 +145,8 @@ impl LogService {
         }
         match request {
             // Only a leader that knows the sender's generation may refuse it.
-            Request::Announce(..) if own.is_outdated_by(sender) => {
-                self.fence.record_announcement(sender);
+            Request::Announce(node_id, _) if own.is_outdated_by(sender) => {
+                self.fence.record_announcement(*node_id, sender);
                 None
             }
             Request::Announce(..) => self.answer_request(request, None).await,

@@ -12,6 +12,7 @@ use crate::raft::backup::get_marker_path;
 use crate::raft::history::{LogContent, LogSummary};
 use crate::raft::import::list_markers;
 use crate::raft::messages::{Generations, Message, Request};
+use crate::raft::state_machine::read_snapshot;
 use crate::raft::types::Vote;
 use crate::raft::{SessionTerm, WorkerLineage};
 use crate::{Generation, NodeId, RunId};
@@ -389,5 +390,53 @@ fn only_a_leader_that_keeps_its_quorum_replaces_a_restored_log() {
         world.wait_for_new_runs();
         send_from_lost_leader(&mut world, &generation, Duration::from_secs(40));
         assert!(!world.observations.borrow().replaced_nodes.is_empty());
+    }
+}
+
+/// Every node keeps its marker file, so the log records no restore, as in an earlier release.
+#[test]
+fn one_late_node_does_not_undo_an_unrecorded_restore() {
+    let mut world = World::with_nodes(6, VoterPolicy::All);
+    world.wait_for_recovery();
+    let (logs, file) = (
+        world.copy_logs(),
+        std::fs::read(get_file_path(&world, 0)).unwrap(),
+    );
+    world.request_addition(7);
+    world.wait_for_recovery();
+    world.pause_clients();
+    wait_for_cluster_files(&mut world, 7);
+    for (node, log) in (0..).zip(logs) {
+        std::fs::write(get_file_path(&world, node), &file).unwrap();
+        world.restart_node(node, log);
+    }
+    world.simulation.crash(format_host(6));
+    world.advance_time(Duration::from_secs(10));
+    world.restart_node(6, world.copy_log(6));
+    world.advance_time(Duration::from_secs(40));
+    assert_eq!(world.observations.borrow().replaced_nodes, [0; 0]);
+    world.find_leader();
+}
+
+#[test]
+fn wiped_workers_form_a_cluster_whose_coordinators_were_all_removed() {
+    let mut world = World::with_nodes(6, VoterPolicy::All);
+    world.start_new_nodes();
+    (0..3).for_each(|node| world.kill_node(node));
+    for node in 3..6 {
+        let config = ClusterConfig::load(&get_file_path(&world, node)).unwrap();
+        (config.record_change(&config.generation, &[].into(), &[0, 1, 2].into())).unwrap();
+    }
+    world.wait_for_new_runs();
+}
+
+#[test]
+fn a_large_entry_causes_a_snapshot_so_that_no_restart_replays_it() {
+    let mut world = World::with_nodes(3, VoterPolicy::All);
+    world.observations.borrow_mut().next_model = " ".repeat(5 << 20);
+    world.wait_for_recovery();
+    world.pause_clients();
+    for member in world.observations.borrow().members.values() {
+        assert!(read_snapshot(&member.replica.disk.store).unwrap().is_some());
     }
 }

@@ -96,6 +96,11 @@ fn is_formed(position: &Position) -> bool {
     position.last_log_id.is_some_and(|log_id| log_id.index > 0)
 }
 
+/// Whether the log has entries that the candidate's lacks.
+fn has_own_entries(position: &Position) -> bool {
+    (position.last_log_id).is_some_and(|log_id| log_id.index >= position.common_length)
+}
+
 fn is_past_grace(position: &Position) -> bool {
     position.leaderless_time >= RECOVERY_GRACE
 }
@@ -133,10 +138,13 @@ impl VoterPoll {
     /// generation that the log of the other has discarded.
     fn find_lost_generation(&self) -> Option<NodeId> {
         let own = self.get_own_position();
+        // Restore ids have no order, so a third may be old disks from before the candidate's restore.
+        let is_discarded = self.count(&self.nodes, |node| node.has_discarded(&self.generation))
+            > self.nodes.len() / 3;
         let (&node, _) = self.positions.iter().find(|&(&node, position)| {
             node != self.candidate
                 && (own.has_discarded(&position.generations.settled)
-                    || position.has_discarded(&self.generation)
+                    || is_discarded && position.has_discarded(&self.generation)
                     || self.has_unsupported_generation(position))
         })?;
         Some(node)
@@ -171,6 +179,14 @@ impl VoterPoll {
         is_formed(own) && position.generations.is_outdated_by(&own.generations)
     }
 
+    /// Log formats 1 and 2 recorded no commit index. Returns whether `log` has such a format, and most
+    /// voters and most nodes satisfy `has_entry`, so that the entry counts as committed.
+    fn is_held_in_old_format(&self, log: &Position, has_entry: impl Fn(&Position) -> bool) -> bool {
+        (log.last_log_id).is_some_and(|log_id| !log_id.leader_id.term.is_unique())
+            && self.has_majority(&has_entry)
+            && self.count(&self.nodes, has_entry) > self.nodes.len() / 2
+    }
+
     /// Returns each answer with the relation of its log to the candidate's.
     fn classify_logs(&self) -> impl DoubleEndedIterator<Item = (NodeId, &Position, Relation)> {
         // Another node may know more of the candidate's entries to be committed than it does.
@@ -185,7 +201,20 @@ impl VoterPoll {
             ..self.get_own_position().content
         };
         self.positions.iter().map(move |(&node, position)| {
-            let relation = match own.classify_log(position.content, position.common_length) {
+            let (mut own, mut other, length) = (own, position.content, position.common_length);
+            if has_own_entries(position) && length < self.get_own_position().common_length {
+                if self.is_held_in_old_format(self.get_own_position(), |node| {
+                    node.common_length > length
+                }) {
+                    own.committed_length = length + 1;
+                }
+                if self.is_held_in_old_format(position, |node| {
+                    has_own_entries(node) && node.common_length == length
+                }) {
+                    other.committed_length = length + 1;
+                }
+            }
+            let relation = match own.classify_log(other, length) {
                 // The generation that it lacks is committed too.
                 Relation::Ahead if self.is_outdated(position) => Relation::Forked,
                 relation => relation,

@@ -275,3 +275,41 @@ fn two_thirds_recover_beside_a_wiped_node_that_missed_a_restore() {
         "the wiped node blocks the recovery"
     );
 }
+
+#[test]
+fn a_third_of_the_disks_from_between_two_restores_does_not_block_a_recovery() {
+    let generation = Generation::default().create_successor(7, RestoreId::default());
+    let mut positions = vec![create_position(false, Some(9)); 4];
+    for position in &mut positions {
+        position.generations.stored = generation.clone();
+        position.generations.settled = generation.clone();
+    }
+    let restore_id = RestoreId::create_random();
+    positions.resize(
+        6,
+        Position {
+            restore_id,
+            ..create_position(false, Some(5))
+        },
+    );
+    let poll = VoterPoll {
+        generation,
+        ..create_poll(7, 7, &positions)
+    };
+    assert_eq!(poll.decide(), Decision::Recover);
+}
+
+#[test]
+fn one_fork_does_not_outweigh_five_logs_without_a_commit_index() {
+    let current = create_position(false, Some(9));
+    let mut fork = create_position(false, Some(99));
+    fork.content.committed_length = 64;
+    let diverge = |position: &Position| Position {
+        common_length: 4,
+        ..position.clone()
+    };
+    let positions = [vec![current.clone(); 5], vec![diverge(&fork)]].concat();
+    assert_eq!(decide(6, &positions), Decision::Recover);
+    let positions = [vec![fork], vec![diverge(&current); 5]].concat();
+    assert_eq!(decide(6, &positions), Decision::Defer(1));
+}

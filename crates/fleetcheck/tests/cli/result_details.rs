@@ -198,3 +198,12 @@ fn assume_statements_are_listed_among_the_assumptions() {
         json!(["assume statement on line 2", "assume statement on line 3"])
     );
 }
+
+/// Known issue: Rumur does not chain `? :`, and the export adds parentheses only in code.
+#[test]
+#[should_panic(expected = "chained")]
+fn known_issue_exported_type_has_no_chained_conditional() {
+    let model = "var x: 0..(false ? 1 : true ? 2 : 3); startstate begin x := 0; end;";
+    let exported = Sandbox::new(model).run_command("export model.m", 0).stdout;
+    assert!(!exported.contains(": true ?"), "chained");
+}

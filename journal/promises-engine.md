@@ -21,3 +21,5 @@ An independent, model-run review of the documents numbered these items.
 | No resizing during liveness | By reading, a handover has no effect after the exploration, so the run keeps its workers until it ends. Unchanged. |
 | A model that aborts workers also aborts coordinators | By reading it would, 60 s after the last worker. No such model is known. Unchanged. |
 | Repeated runs beside a long one finish slowly | Not tried. |
+| After node kills, a cancelled run reports less depth than it had shown | Not tried. By reading, the live status includes levels that the log gets up to 2 s later, and a failure of the leader or of member 0 can lose them. |
+| A count overflow with `--full-width` reports depth 1 or 2 | Not reproduced in 3 runs with `--search levels` on two workers: each had depth 38. |

@@ -227,13 +227,22 @@ vars == <<count, phase>>
 Tick == phase = 0 /\ count < 300000 /\ count' = count + 1 /\ phase' = phase
 Toggle == phase' = 1 - phase /\ count' = count
 Spec == count = 0 /\ phase = 0 /\ [][Tick \/ Toggle]_vars /\ SF_vars(Tick) /\ WF_vars(Toggle)
+Wrap == count = 299999 /\ count' = 0 /\ phase' = phase
+Ring == /\ count = 0 /\ phase = 0 /\ [][Tick \/ Toggle \/ Wrap]_vars
+        /\ SF_vars(Tick) /\ WF_vars(Toggle) /\ SF_vars(Tick /\ count = 299999)
 Ends == <>(count = 300000)
 ====";
     sandbox.write_file("Ticks.tla", module);
-    sandbox.write_file("Ticks.cfg", "SPECIFICATION Spec PROPERTY Ends");
     // One turn per value of `count` would visit 10^11 states.
-    let options = "--space flat --threads 2 --memory-limit 64MiB --deadline 200s";
-    sandbox.run_command(&format!("check Ticks.tla {options}"), 0);
+    for (specification, memory_limit) in [("Spec", "64MiB"), ("Ring", "82MiB")] {
+        sandbox.write_file(
+            "Ticks.cfg",
+            format!("SPECIFICATION {specification} PROPERTY Ends"),
+        );
+        let options =
+            format!("--space flat --threads 2 --memory-limit {memory_limit} --deadline 200s");
+        sandbox.run_command(&format!("check Ticks.tla {options}"), 0);
+    }
 }
 
 #[test]
@@ -290,7 +299,7 @@ Symmetry == Permutations(Node)
 }
 
 /// Asserts that the check of the property `Live` with these `definitions` ends within 6 s.
-fn assert_check_ends(definitions: &str, memory_limit: &str) {
+fn assert_check_ends(definitions: &str, options: &str) {
     let sandbox = Sandbox::new("");
     sandbox.write_file(
         "Model.tla",
@@ -298,7 +307,7 @@ fn assert_check_ends(definitions: &str, memory_limit: &str) {
     );
     sandbox.write_file("Model.cfg", "SPECIFICATION Spec PROPERTY Live");
     let check = format!(
-        "check Model.tla --space flat --threads 2 --deadline 6s --memory-limit {memory_limit} --json"
+        "check Model.tla --space flat --threads 2 --deadline 6s --memory-limit 500MiB --json {options}"
     );
     let output = sandbox.create_command(&check).output().unwrap();
     let result: Value = serde_json::from_slice(&output.stdout).unwrap();
@@ -310,7 +319,7 @@ fn assert_check_ends(definitions: &str, memory_limit: &str) {
 
 #[test]
 #[should_panic(expected = "the search does not end")]
-fn known_issue_a_deep_fairness_check_ends_in_little_memory() {
+fn known_issue_a_deep_fairness_check_ends_on_two_workers() {
     let definitions = r"VARIABLES count, phase
 vars == <<count, phase>>
 Step(process) == phase' = [phase EXCEPT ![process] = (@ + 1) % 4] /\ count' = count
@@ -319,7 +328,7 @@ Spec == /\ count = 0 /\ phase = [process \in 1..5 |-> 0]
         /\ [][Commit \/ \E process \in 1..5 : Step(process)]_vars
         /\ SF_vars(Commit) /\ \A process \in 1..5 : WF_vars(Step(process))
 Live == <>(count = 1000)";
-    assert_check_ends(definitions, "80MiB");
+    assert_check_ends(definitions, "--local-cluster 2 --full-width");
 }
 
 #[test]
@@ -331,5 +340,5 @@ Init == count = 0 /\ key = 0 /\ table = [index \in 1..2000 |-> 0]
 Choose == count = 0 /\ count' = 1 /\ key' \in 1..40000 /\ table' = table
 Spec == Init /\ [][Next \/ Choose]_<<count, key, table>>
 Live == [](count = 2 => [](count = 2))";
-    assert_check_ends(definitions, "500MiB");
+    assert_check_ends(definitions, "");
 }

@@ -95,16 +95,16 @@ fn decompose_graph<S: NodeSpace>(
 ) -> Result<bool> {
     let graph = round.graph;
     let mark_bytes = graph.node_count * size_of::<u32>();
-    let Some(spare_bytes) = (round.host.get_free_bytes() / 2).checked_sub(mark_bytes) else {
+    let free_bytes = round.host.get_free_bytes();
+    let Some(spare_bytes) = (free_bytes / 4 * 3).checked_sub(mark_bytes) else {
         return Ok(false);
     };
-    // Vectors grow by doubling.
-    let frame_bytes = 2 * (size_of::<Frame>() + size_of::<u32>());
+    let frame_bytes = size_of::<Frame>() + size_of::<u32>();
     let stack_limit =
         (limits.stack_length.min(graph.node_count)).min(spare_bytes / 4 * 3 / frame_bytes);
     let cache_bytes = match graph.blocks.iter().all(|block| block.is_resident()) {
         true => 0,
-        false => (spare_bytes - stack_limit * frame_bytes).min(MAX_CACHE_BYTES),
+        false => (spare_bytes - stack_limit * frame_bytes).min(MAX_CACHE_BYTES.min(free_bytes / 4)),
     };
     let byte_count = mark_bytes + stack_limit * frame_bytes + cache_bytes;
     round.host.reserve_memory(byte_count)?;
@@ -115,8 +115,8 @@ fn decompose_graph<S: NodeSpace>(
             load_limit: limits.load_count + 2 * graph.blocks.len(),
             marks: vec![REMOVED; graph.node_count],
             stack_limit,
-            stack: Vec::new(),
-            frames: Vec::new(),
+            stack: Vec::with_capacity(stack_limit),
+            frames: Vec::with_capacity(stack_limit),
         };
         if register == Register::Open {
             let mark = SURVIVED + search.table.intern_all();

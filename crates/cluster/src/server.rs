@@ -174,7 +174,7 @@ impl Server {
         let handle = (self.member)
             .read_store(move |store| store.find_handle(&state, id))
             .await?;
-        // A deleted run is recognized by its id alone.
+        // The run may have been deleted since.
         Ok(Response::Submitted(
             handle.unwrap_or(RunHandle::new(id, &submission)),
         ))
@@ -255,7 +255,7 @@ impl Server {
         let run = (self.member)
             .read_store(move |store| store.find_run(&state, handle.id))
             .await?;
-        if self.get_state().deleted_runs.contains(&handle.id) {
+        if self.get_state().is_deleted(handle) {
             return Err(RequestError::Invalid(format!(
                 "run {} was deleted",
                 handle.id
@@ -307,9 +307,8 @@ impl Server {
 
     async fn delete_runs(&self, handles: Vec<RunHandle>) -> Result<Response, RequestError> {
         let handles = self.select_runs(Selection::Runs(handles)).await?;
-        let ids = handles.iter().map(|handle| handle.id..=handle.id).collect();
         self.member
-            .propose_command(Command::DeleteRuns(ids))
+            .propose_command(Command::DeleteHandles(handles))
             .await?;
         Ok(Response::Deleted)
     }

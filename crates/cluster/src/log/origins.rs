@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use rangemap::RangeInclusiveMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Run, RunIdSet};
+use super::{Run, RunHandle, RunIdSet};
 use crate::RunId;
 
 /// The first ids of deleted runs, by the term of their submission.
@@ -95,24 +95,33 @@ impl RunOrigins {
         })
     }
 
-    /// Whether `exported` is among the `deleted_runs` of this log, or a diverged log has deleted it.
-    pub fn is_deleted(&self, exported: &ExportedRun, deleted_runs: &RunIdSet) -> bool {
+    /// Whether `exported` has a handle in this log that `is_deleted_here`, or a diverged log has deleted it.
+    pub fn is_deleted(
+        &self,
+        exported: &ExportedRun,
+        is_deleted_here: impl Fn(RunHandle) -> bool,
+    ) -> bool {
         let identity @ (_, first_id) = exported.origin.get_identity(exported.run.id);
         let mut ids = self.iter_imported_ids(first_id).chain([first_id]);
-        ids.any(|id| deleted_runs.contains(&id) && self.get_origin(id).get_identity(id) == identity)
-            || self.has_imported_deletion(identity)
+        ids.any(|id| {
+            is_deleted_here(RunHandle::new(id, &exported.run.submission))
+                && self.get_origin(id).get_identity(id) == identity
+        }) || self.has_imported_deletion(identity)
     }
 
     fn has_imported_deletion(&self, (term, first_id): (u64, RunId)) -> bool {
         (self.imported_deletions.get(&term)).is_some_and(|ids| ids.contains(&first_id))
     }
 
-    /// Returns the identities of the `deleted_runs` of this log.
+    /// Returns the identities of the `deleted_runs` that were submitted to this log. The other log may
+    /// have restored an imported one from a backup, and the term 0 identifies no run.
     pub fn export_deletions(&self, deleted_runs: &RunIdSet) -> Deletions {
         let mut deletions = Deletions::new();
         for id in deleted_runs.iter().flat_map(RangeInclusive::clone) {
-            let (term, first_id) = self.get_origin(id).get_identity(id);
-            (deletions.entry(term).or_default()).insert(first_id..=first_id);
+            let term = self.get_origin(id).term;
+            if term != 0 && !self.is_imported(id) {
+                deletions.entry(term).or_default().insert(id..=id);
+            }
         }
         deletions
     }

@@ -7,8 +7,9 @@ use fleetcheck_engine::{LedgerEntry, LedgerUpdate};
 use fleetcheck_job::{Adjustments, JobError};
 use serde::{Deserialize, Serialize};
 
+use super::deletion::Tombstones;
 use super::recent_requests::RecentRequests;
-use super::{Deletions, Ending, ExportedRun, Outcome, Run, RunOrigins, Submission};
+use super::{Deletions, Ending, ExportedRun, Outcome, Run, RunHandle, RunOrigins, Submission};
 use crate::{NodeId, RunId};
 
 /// The limit on runs that are queued or running.
@@ -69,6 +70,8 @@ pub enum Command {
     ImportRun(Arc<ExportedRun>),
     /// Applies the deletions of a diverged log to the runs that are imported, now or later.
     ImportDeletions(Deletions),
+    /// As `DeleteRuns`, which log formats 1 and 2 have instead. The log keeps the checksums.
+    DeleteHandles(Vec<RunHandle>),
 }
 
 fn get_version_1_queue_length() -> usize {
@@ -125,12 +128,18 @@ pub struct LogState {
     #[serde(default)]
     pub deleted_runs: RunIdSet,
     #[serde(default)]
+    pub tombstones: Tombstones,
+    #[serde(default)]
     pub recent_requests: RecentRequests,
     #[serde(default)]
     pub origins: Arc<RunOrigins>,
 }
 
 impl LogState {
+    pub fn is_deleted(&self, handle: RunHandle) -> bool {
+        self.deleted_runs.contains(&handle.id) && self.tombstones.may_match_handle(handle)
+    }
+
     pub fn get_run(&self, id: RunId) -> Option<&Run> {
         Some(&self.queue[self.find_index(id).ok()?])
     }
@@ -177,6 +186,12 @@ impl LogState {
                 }
                 self.deleted_runs.extend(ids);
                 (self.last_run_id, None)
+            }
+            Command::DeleteHandles(handles) => {
+                let ids = handles.iter().map(|handle| handle.id..=handle.id).collect();
+                let effect = self.apply_command(Command::DeleteRuns(ids))?;
+                self.tombstones.insert_handles(&handles);
+                return Ok(effect);
             }
             Command::ResetRuns { build_id } => {
                 let runs = self.queue.iter_mut();

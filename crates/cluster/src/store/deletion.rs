@@ -26,7 +26,7 @@ impl Store {
             Selection::Runs(handles) => {
                 for &handle in handles {
                     let handle = self.resolve_handle(state, handle)?;
-                    if state.deleted_runs.contains(&handle.id) {
+                    if state.is_deleted(handle) {
                         continue;
                     }
                     let actual = self.find_handle(state, handle.id)?;

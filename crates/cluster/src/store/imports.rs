@@ -4,14 +4,19 @@ use anyhow::Result;
 
 use super::Store;
 use crate::RunId;
-use crate::log::{ExportedRun, LogState, Run, RunHandle};
+use crate::log::{ExportedRun, LogState, Outcome, Run, RunHandle};
 
 /// The effect that the import of a run would have.
 #[derive(Debug, PartialEq, Eq)]
 pub enum ImportAction {
     Insert,
-    /// A lagging copy of the diverged log has supplied this run without its outcome.
+    /// A backup, or a lagging copy of the diverged log, has supplied this run without its outcome.
     Finish(RunId),
+}
+
+fn has_verdict(run: &Run) -> bool {
+    matches!(&run.outcome, Some(Outcome::Result(result)) if result.is_conclusive())
+        || run.outcome.is_some() && run.announcement.is_some()
 }
 
 impl Store {
@@ -28,13 +33,21 @@ impl Store {
                     || run.submission.submitted_at_ms == submission.submitted_at_ms)
         };
         let runs = self.find_runs_by_key(state, &submission.key)?;
-        if let Some(run) = runs.into_iter().find(is_same_run) {
-            let lacks_outcome = run.outcome.is_none() && exported.run.outcome.is_some();
-            let can_finish = lacks_outcome && state.origins.is_imported(run.id);
-            return Ok(can_finish.then_some(ImportAction::Finish(run.id)));
+        let copies = Vec::from_iter(runs.iter().filter(|run| is_same_run(run)));
+        if let Some(run) = copies.iter().find(|run| run.outcome.is_none()) {
+            return Ok((exported.run.outcome.as_ref()).map(|_| ImportAction::Finish(run.id)));
         }
-        let is_known = state.origins.is_deleted(exported, &state.deleted_runs)
-            || state.recent_requests.find_response(submission).is_some();
+        let is_redundant = if !copies.is_empty() {
+            // A run ends once, so its verdict cannot replace a cancellation. It becomes a second run.
+            !has_verdict(&exported.run) || copies.into_iter().any(has_verdict)
+        } else {
+            // A deposed leader holds submissions that their clients have since repeated.
+            let is_retry = |run: &Run| run.submission.spec.is_same_request(&submission.spec);
+            exported.run.outcome.is_none() && runs.iter().any(is_retry)
+                || state.recent_requests.find_response(submission).is_some()
+        };
+        let is_known =
+            is_redundant || (state.origins).is_deleted(exported, |handle| state.is_deleted(handle));
         Ok((!is_known).then_some(ImportAction::Insert))
     }
 
@@ -50,19 +63,20 @@ impl Store {
                 return Ok(candidate);
             }
         }
-        // A deleted run is recognized by its id alone.
-        let deleted_id = ids.into_iter().find(|id| state.deleted_runs.contains(id));
-        Ok(deleted_id.map_or(handle, |id| RunHandle { id, ..handle }))
+        let mut candidates = ids.into_iter().map(|id| RunHandle { id, ..handle });
+        Ok(candidates
+            .find(|&it| state.is_deleted(it))
+            .unwrap_or(handle))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use fleetcheck_job::RunSpec;
+    use fleetcheck_job::{RunResult, RunSpec, Verdict};
     use tempfile::TempDir;
 
     use super::*;
-    use crate::log::{Command, MAX_QUEUE_LENGTH, Outcome, Submission};
+    use crate::log::{Command, MAX_QUEUE_LENGTH, Selection, SelectionError, Submission};
 
     /// A log whose leader has `term`.
     struct TestLog {
@@ -127,7 +141,8 @@ mod tests {
         }
 
         fn delete_run(&mut self, id: RunId) {
-            self.apply_command(Command::DeleteRuns([id..=id].into()));
+            let handle = self.store.find_handle(&self.state, id).unwrap().unwrap();
+            self.apply_command(Command::DeleteHandles(vec![handle]));
         }
 
         fn import_log(&mut self, Self { store, state, .. }: &Self) {
@@ -183,6 +198,82 @@ mod tests {
             assert_eq!(current.find_run(deleted), None);
             assert!(current.state.queue.is_empty());
         }
+    }
+
+    #[test]
+    fn a_deletion_concerns_no_other_run_with_its_id() {
+        // Log formats 1 and 2 have the term 0.
+        let [mut current, mut kept, mut emptied] = [0; 3].map(TestLog::new);
+        let [own, imported, _] = [&mut current, &mut kept, &mut emptied].map(TestLog::save_run);
+        current.delete_run(1);
+        emptied.delete_run(1);
+        let selections = [own, imported].map(|handle| {
+            let selection = Selection::Runs(vec![handle]);
+            (current.store.select_runs(&current.state, &selection)).unwrap()
+        });
+        for log in [&kept, &emptied] {
+            current.import_log(log);
+            assert_eq!(current.find_run(imported).map(|run| run.id), Some(2));
+        }
+        assert_eq!(
+            selections,
+            [Ok(vec![]), Err(SelectionError::UnknownRun(imported))]
+        );
+    }
+
+    #[test]
+    fn a_log_from_before_a_restore_deletes_no_restored_import() {
+        let [mut first, mut lost] = [1, 2].map(TestLog::new);
+        let handle = first.save_run();
+        lost.import_log(&first);
+        let mut restored = lost.create_fork(3);
+        lost.delete_run(1);
+        restored.import_log(&lost);
+        assert!(restored.find_run(handle).is_some());
+    }
+
+    #[test]
+    fn a_repeated_submission_is_not_imported() {
+        let mut logs = [1, 2].map(TestLog::new);
+        let mut submission = create_submission("");
+        for log in &mut logs {
+            submission.request_id = Some(log.term);
+            log.submit_run(&submission);
+        }
+        let [deposed, mut current] = logs;
+        current.import_log(&deposed);
+        assert_eq!(current.state.last_run_id, 1);
+    }
+
+    #[test]
+    fn a_run_that_was_unfinished_in_a_backup_keeps_its_result() {
+        let mut lost = TestLog::new(1);
+        let handles = [(); 2].map(|()| lost.submit_run(&create_submission("")));
+        let mut restored = lost.create_fork(2);
+        restored.cancel_run(2);
+        let result = Outcome::Result(
+            RunResult {
+                verdict: Verdict::Verified,
+                ..RunResult::create_incomplete(&create_submission("").spec, &[], String::new())
+            }
+            .into(),
+        );
+        let import_results = |log: &mut TestLog| {
+            for handle in handles {
+                let mut run = lost.find_run(handle).unwrap();
+                run.outcome = Some(result.clone());
+                log.apply_command(Command::ImportRun(lost.state.export_run(run).into()));
+            }
+        };
+        (0..2).for_each(|_| import_results(&mut restored));
+        let outcomes = [1, 2, 3].map(|id| restored.find_run(id.into())?.outcome);
+        assert_eq!(
+            outcomes,
+            [result.clone(), Outcome::Cancelled, result.clone()].map(Some)
+        );
+        restored.delete_run(3);
+        import_results(&mut restored);
+        assert_eq!(restored.state.last_run_id, 3);
     }
 
     #[test]

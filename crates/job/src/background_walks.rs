@@ -67,6 +67,12 @@ impl BackgroundWalks {
         if let Some(result) = earlier.and_then(|json| serde_json::from_str(json).ok()) {
             walks.adopt_announcement(RunResult::into_walk_progress(result));
         } else if can_take_walks(job) && resources.memory_limit >= MIN_MEMORY_LIMIT {
+            // They reach values that the search never does.
+            if let Some(lease) = &resources.memory_lease
+                && merges_states(job)
+            {
+                lease.attach_walks(&walks.0.stop);
+            }
             let shared = Arc::downgrade(&walks.0);
             // The search does not need the walks, so it also runs if no thread can start.
             _ = create_thread_builder().spawn(move || run_after_delay(&shared));
@@ -125,7 +131,7 @@ fn create_thread_builder() -> std::thread::Builder {
 fn run_after_delay(shared: &Weak<Shared>) {
     std::thread::sleep(START_DELAY);
     match shared.upgrade().map(|shared| shared.find_violation()) {
-        None | Some(Ok(()) | Err(JobError::Stopped)) => {}
+        None | Some(Ok(())) => {}
         // The search reports it too, if it gets that far.
         Some(Err(error)) => tracing::debug!("the random walks have ended: {error}"),
     }

@@ -24,6 +24,9 @@ const SHRINKING_MEMORY_BYTES: u64 = 128 << 20;
 /// If shrinking takes longer, the shortest schedule so far is confirmed and announced.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(250);
 
+const HIDDEN_VIOLATION_PREFIX: &str =
+    "the VIEW or SYMMETRY hides a violation, which `simulate` can show";
+
 /// The walks behind a result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SimulationSummary {
@@ -220,6 +223,13 @@ impl Job {
 }
 
 impl RunResult {
+    /// Returns the warning about a provisional violation that the finished search did not find.
+    pub fn get_hidden_violation_warning(&self) -> Option<&String> {
+        self.warnings
+            .iter()
+            .find(|it| it.starts_with(HIDDEN_VIOLATION_PREFIX))
+    }
+
     /// Returns the progress of a run that has this result of walks if it ends now.
     pub fn into_walk_progress(mut self) -> WalkProgress {
         self.remove_trace();
@@ -244,9 +254,9 @@ impl RunResult {
                 violation: Some(violation),
                 ..
             }) if summary.is_provisional && self.verdict == Verdict::Verified => {
-                let prefix = "the VIEW or SYMMETRY hides a violation, which `simulate` can show";
-                if !self.warnings.iter().any(|it| it.starts_with(prefix)) {
-                    self.warnings.push(format!("{prefix}: {violation}"));
+                if self.get_hidden_violation_warning().is_none() {
+                    self.warnings
+                        .push(format!("{HIDDEN_VIOLATION_PREFIX}: {violation}"));
                 }
                 self
             }

@@ -154,7 +154,7 @@ fn list_rules_fired_only_in(result: &RunResult, other: &RunResult) -> Vec<String
             other
                 .rules_never_fired
                 .iter()
-                .filter(|name| has_fired_handler(result, name)),
+                .filter(|name| has_fired_handler(result, other, name)),
         )
         .cloned()
         .unique()
@@ -162,10 +162,18 @@ fn list_rules_fired_only_in(result: &RunResult, other: &RunResult) -> Vec<String
 }
 
 /// Whether `name` is that of a TLA+ handler, such as `HandleAck in Receive`, that fired in `result`.
-/// Only a finished search lists handlers, and only those that never fired.
-fn has_fired_handler(result: &RunResult, name: &String) -> bool {
+/// Only a finished search lists handlers, and only those that never fired. So its action must be as in `other`.
+fn has_fired_handler(result: &RunResult, other: &RunResult, name: &String) -> bool {
     name.split_once(" in ").is_some_and(|(handler, action)| {
-        result.is_conclusive()
+        // The first half of a hash is that of the definition's own text.
+        let [text_hash, other_text_hash] = [result, other].map(|it| {
+            it.declaration_hashes
+                .get(&format!("definition {action}"))?
+                .split('-')
+                .next()
+        });
+        text_hash == other_text_hash
+            && result.is_conclusive()
             && result.simulation.is_none()
             && result
                 .declaration_hashes

@@ -99,12 +99,12 @@ pub fn run_suite(arguments: &SuiteArguments) -> Result<ExitStatus> {
         }
         if arguments.json {
             let json = serde_json::to_string(&report)?;
-            output_errors.extend(json_spool.write_text(index, &json).err());
+            json_spool.write_text(index, json);
         }
         if let Some(result) = &mut report.result {
             if arguments.junit.is_some() {
                 let text = format_result(result, ScheduleSource::Log(log));
-                output_errors.extend(text_spool.write_text(index, &text).err());
+                text_spool.write_text(index, text);
             }
             result.remove_trace();
             result

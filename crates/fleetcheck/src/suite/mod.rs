@@ -110,7 +110,9 @@ impl Expectation {
 
     /// Compares `result` with the expectation, and returns the status and the message.
     pub fn judge_result(&self, result: &RunResult) -> (CaseStatus, String) {
-        let headline = format_headline(result);
+        let headline = std::iter::once(&format_headline(result))
+            .chain(result.get_hidden_violation_warning())
+            .join("; warning: ");
         let walk_count = result.simulation.as_ref().map(|it| it.walks);
         let has_all_walks =
             self.walks.is_some() && walk_count == self.walks && !result.has_unconfirmed_violation;
@@ -142,14 +144,22 @@ impl Expectation {
             compare_field("depth", self.depth, result.depth),
         ];
         // The walks of a stopped search give only an upper bound on the length of its violation.
-        let is_undecided =
-            self.walks.is_none() && result.simulation.is_some() && self.length <= length;
+        let expects_details = self.property.is_some()
+            || self.length.is_some()
+            || self.states.is_some()
+            || self.depth.is_some();
+        if self.walks.is_none()
+            && result.simulation.is_some()
+            && expects_details
+            && self.length <= length
+        {
+            let message = format!(
+                "the search did not finish, so only a random walk has a result. {headline}"
+            );
+            return (CaseStatus::Incomplete, message);
+        }
         match differences.into_iter().flatten().join("; ") {
             text if text.is_empty() => (CaseStatus::Passed, headline),
-            text if is_undecided => (
-                CaseStatus::Incomplete,
-                format!("the search did not finish, and a random walk differs: {text}. {headline}"),
-            ),
             text => (CaseStatus::Failed, format!("{text}. {headline}")),
         }
     }

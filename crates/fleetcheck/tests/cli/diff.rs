@@ -112,13 +112,13 @@ fn type_counts_through_the_types_that_name_it() {
 fn a_handler_that_no_longer_fires_is_listed() {
     let sandbox = Sandbox::new("");
     sandbox.write_file("Main.cfg", "INIT Init NEXT Receive");
-    for bound in [1, 9] {
+    for (bound, handler) in [(1, "HandleReset"), (9, "HandleReset"), (9, "FALSE")] {
         let body = format!(
             r"VARIABLE n
 Init == n = 0
 HandleReset == n = {bound} /\ n' = 0
 HandleTick == n < 3 /\ n' = (n + 1) % 3
-Receive == n < 5 /\ (HandleReset \/ HandleTick)"
+Receive == n < 5 /\ ({handler} \/ HandleTick)"
         );
         sandbox.write_module("Main", &body);
         sandbox.run_command("check Main.tla", 0);
@@ -130,7 +130,7 @@ Receive == n < 5 /\ (HandleReset \/ HandleTick)"
     );
     assert_eq!(compare_runs(&sandbox, "2 1")["rules_newly_fired"], expected);
     assert_eq!(
-        compare_runs(&sandbox, "2 2")["rules_no_longer_fired"],
+        compare_runs(&sandbox, "3 2")["rules_no_longer_fired"],
         json!([])
     );
 }

@@ -128,7 +128,7 @@ fn suite_keeps_what_a_time_slice_found() {
 
 #[test]
 fn the_walk_of_a_stopped_search_does_not_fail_an_expected_length() {
-    for (length, expected_status) in [(199, "incomplete"), (9999, "failed")] {
+    for (length, expected_status) in [(199, "incomplete"), (200, "incomplete"), (9999, "failed")] {
         let sandbox = Sandbox::new(crate::simulation::DEEP_COUNTER);
         let entry =
             format!("name = 'deep'\nmodel = 'model.m'\nverdict = 'violation'\nlength = {length}");

@@ -280,6 +280,16 @@ fn finished_runs_and_queued_models_leave_the_memory_to_the_current_run() {
             "suite suite.toml --threads 1 --memory-limit 128MiB --junit junit.xml",
             0,
         );
+        let mut command =
+            sandbox.create_command("suite suite.toml --threads 1 --json --filter N=1");
+        assert!(
+            command
+                .env("TMPDIR", sandbox.get_path("missing"))
+                .output()
+                .unwrap()
+                .status
+                .success()
+        );
         let last_change = format!("counts[50]: {}", step_count - 1);
         assert!(sandbox.read_file("junit.xml").matches(&last_change).count() >= 50);
     }

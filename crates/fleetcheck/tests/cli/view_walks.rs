@@ -239,3 +239,44 @@ fn known_issue_a_violation_under_a_view_is_announced() {
     let is_announced = interrupt_endless_check("VIEW View INVARIANT Low", "");
     assert!(is_announced, "the violation was not announced");
 }
+
+#[test]
+fn walks_that_exhaust_the_memory_do_not_end_the_search() {
+    let sandbox = Sandbox::new("");
+    let body = r"VARIABLES bits, history
+Init == bits = [i \in 1..8 |-> 0] /\ history = 1
+Next == \E i \in 1..8 : bits' = [bits EXCEPT ![i] = 1 - @] /\ history' = history + 1
+View == bits
+Inv == \A s \in SUBSET (1..(history \div 4)) : 0 \notin s";
+    sandbox.write_module("Bits", body);
+    sandbox.write_file("Bits.cfg", "INIT Init NEXT Next INVARIANT Inv VIEW View");
+    sandbox.set_breakpoint("auditing", 0);
+    let mut command =
+        sandbox.create_command("check Bits.tla --threads 20 --memory-limit 512MiB --deadline 300s");
+    command.env("FLEETCHECK_LOG", "fleetcheck_job::background_walks=debug");
+    let mut child = command
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(child.stderr.as_mut().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("the random walks have ended")));
+    sandbox.remove_breakpoint();
+    let output = Output::from(child.wait_with_output().unwrap());
+    assert_eq!(output.exit_code, 0, "{output:?}");
+}
+
+#[test]
+fn a_suite_names_the_hidden_violation() {
+    let sandbox = create_finite_sandbox(5);
+    sandbox.write_file(
+        "suite.toml",
+        "version = 1\n[[run]]\nname = 'hide'\nmodel = 'Hide.tla'\nverdict = 'verified'",
+    );
+    let child = start_check(&sandbox, "suite suite.toml --threads 1 --memory-limit 1GiB");
+    sandbox.remove_breakpoint();
+    assert_contains(
+        &Output::from(child.wait_with_output().unwrap()).stdout,
+        "hides a violation",
+    );
+}

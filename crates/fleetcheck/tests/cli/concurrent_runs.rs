@@ -71,6 +71,32 @@ fn a_wide_run_hands_half_of_its_workers_to_another_submitter() {
 }
 
 #[test]
+#[should_panic(expected = "the liveness check keeps its workers")]
+fn known_issue_a_liveness_check_hands_half_of_its_workers_over() {
+    let sandbox = Sandbox::new(
+        "var digits: array [0 .. 3] of 0 .. 5; startstate clear digits; end;
+         ruleset index: 0 .. 3 do
+           fair rule true ==> digits[index] := (digits[index] + 1) % 6; end;
+           liveness digits[index] = 0 leadsto digits[index] = 5;
+         end;",
+    );
+    sandbox.write_file("endless.m", ENDLESS);
+    let cluster = TestCluster::start(&sandbox, 4);
+    sandbox.set_breakpoint("liveness-graph", 0);
+    let first = cluster.submit_run("--space flat --submitter first");
+    cluster.wait_for_hits(4);
+    let second = cluster.submit_model("endless.m --submitter second");
+    wait_until(|| count_members(&cluster, second) > 0);
+    sandbox.set_breakpoint("fairness-fixpoint", 5);
+    cluster.wait_for_hits(2);
+    assert_eq!(
+        count_members(&cluster, first),
+        2,
+        "the liveness check keeps its workers"
+    );
+}
+
+#[test]
 fn a_simulation_that_has_grown_hands_a_worker_over() {
     let sandbox = Sandbox::new(COUNTER);
     sandbox.write_file("endless.m", ENDLESS);

@@ -114,6 +114,31 @@ fn a_cancelled_deep_search_lists_every_closed_level() {
     }
 }
 
+/// The log holds only whole pages of deep levels, and the restarted worker replaces the live status.
+#[test]
+#[should_panic(expected = "the result omits levels that the status has shown")]
+fn known_issue_a_run_cancelled_during_recovery_keeps_its_depth() {
+    let sandbox = Sandbox::new(DEEP_COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    sandbox.set_breakpoint("exploring", 40_000);
+    let run = cluster.submit_run("--search levels --space flat");
+    let (_, level) = sandbox.wait_for_hits(1, || false).pop_first().unwrap();
+    let get_depth =
+        |cluster: &TestCluster| Some(cluster.get_status().live.get_progress(run)?.depth);
+    wait_until(|| get_depth(&cluster) == Some(level - 1));
+    let worker = cluster.workers[0];
+    cluster.kill_node(worker);
+    sandbox.set_breakpoint("inventory", 0);
+    cluster.restart_node(worker);
+    wait_until(|| get_depth(&cluster) < Some(level - 1));
+    cluster.cancel_run(run);
+    assert_eq!(
+        cluster.run_command(&format!("report {run}"), 0)["depth"],
+        level - 1,
+        "the result omits levels that the status has shown"
+    );
+}
+
 #[test]
 fn a_count_overflow_on_a_cluster_reports_the_states_before_it() {
     let sandbox = Sandbox::new(

@@ -211,7 +211,12 @@ pub trait Encoding: Send + Sync {
 
     /// Returns the diagnostic for a limit or an unsupported feature that the search met in or after
     /// the last state of `path`, if the failure itself has no location.
-    fn locate_limit(&self, _path: &[Vec<u64>], _stop: &StopFlag) -> Option<SourceError> {
+    fn locate_limit(
+        &self,
+        _failure: Option<FailureId>,
+        _path: &[Vec<u64>],
+        _stop: &StopFlag,
+    ) -> Option<SourceError> {
         None
     }
 

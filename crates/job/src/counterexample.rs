@@ -51,7 +51,7 @@ impl<'a> Confirmation<'a> {
             // The interpreter may lack a feature that the lowering treats as an error.
             (Err(error @ JobError::Internal(_)), None) => {
                 let limit =
-                    (compiled.encoding).locate_limit(&counterexample.states, &self.job.stop);
+                    (compiled.encoding).locate_limit(None, &counterexample.states, &self.job.stop);
                 Err(limit.map_or(error, JobError::from))
             }
             (result, _) => result.map(Some),
@@ -249,10 +249,11 @@ impl<'a> Confirmation<'a> {
             ViolationKind::Deadlock => self.find_terminal_limit(counterexample),
             _ => self.job.compiled.find_failure(counterexample),
         };
-        match failure.map(|id| &failures[id as usize]) {
-            Some(failure) if failure.is_limit => {
+        match failure.map(|id| (id, &failures[id as usize])) {
+            Some((id, failure)) if failure.is_limit => {
                 let path = &counterexample.states;
-                let located = (self.job.compiled.encoding).locate_limit(path, &self.job.stop);
+                let located =
+                    (self.job.compiled.encoding).locate_limit(Some(id), path, &self.job.stop);
                 Err(located.map_or_else(
                     || {
                         JobError::Invalid(format!(

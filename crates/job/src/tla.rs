@@ -230,8 +230,17 @@ impl Encoding for TlaEncoding {
         Ok(self.lowered.widen_layout(state))
     }
 
-    fn locate_limit(&self, path: &[Vec<u64>], stop: &StopFlag) -> Option<SourceError> {
+    fn locate_limit(
+        &self,
+        failure: Option<FailureId>,
+        path: &[Vec<u64>],
+        stop: &StopFlag,
+    ) -> Option<SourceError> {
         let state = path.last().map(|state| self.lowered.decode_state(state));
-        self.checked.find_limit(state.as_deref(), stop)
+        // The interpreter supports some constructs that the compiler does not.
+        self.checked.find_limit(state.as_deref(), stop).or_else(|| {
+            let diagnostic = self.lowered.get_unsupported_diagnostic(failure?)?;
+            Some(self.checked.specification.report_error(diagnostic))
+        })
     }
 }

@@ -207,3 +207,13 @@ fn known_issue_exported_type_has_no_chained_conditional() {
     let exported = Sandbox::new(model).run_command("export model.m", 0).stdout;
     assert!(!exported.contains(": true ?"), "chained");
 }
+
+/// Known issue: Rumur aborts on a ruleset over an interval, and the export does not rewrite it.
+#[test]
+#[should_panic(expected = "interval")]
+fn known_issue_exported_ruleset_has_no_interval() {
+    let model = "var x: 0..2; startstate begin x := 0; end;
+        ruleset i := 0 to 2 do rule begin x := i; end; end;";
+    let exported = Sandbox::new(model).run_command("export model.m", 0).stdout;
+    assert!(!exported.contains("ruleset i :="), "interval");
+}

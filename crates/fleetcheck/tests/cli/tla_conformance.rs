@@ -118,3 +118,15 @@ fn fair_actions_fail_on_the_same_steps_as_in_tlc() {
 fn known_issue_a_composition_leaves_the_same_variables_unassigned_as_in_tlc() {
     check_cases("compositions.txt");
 }
+
+#[test]
+#[should_panic(expected = "got verified")]
+fn known_issue_an_override_keeps_its_mapping_under_the_enabled_of_an_instance() {
+    check_cases("overridden_instances.txt");
+}
+
+#[test]
+#[should_panic(expected = "got verified")]
+fn known_issue_an_instance_parameter_for_a_constant_must_be_constant() {
+    check_cases("instance_levels.txt");
+}

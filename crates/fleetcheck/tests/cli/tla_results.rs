@@ -348,3 +348,64 @@ fn an_edit_of_the_control_flow_or_a_declaration_of_an_algorithm_gives_a_warning(
         );
     }
 }
+
+/// Asserts that `text` has a warning about its translation only after `old` is replaced by `new`.
+fn assert_edit_warns(text: &str, old: &str, new: &str) {
+    for (text, is_stale) in [(text, false), (&text.replacen(old, new, 1), true)] {
+        let sandbox = create_sandbox("", "SPECIFICATION Spec");
+        sandbox.write_file("Main.tla", text);
+        let result = sandbox.run_command("check Main.tla --json", 0).parse_json();
+        let has_warning = result["warnings"].to_string().contains("translation");
+        assert_eq!(has_warning, is_stale, "is_stale = {is_stale}: {text}");
+    }
+}
+
+#[test]
+fn an_edit_of_the_fairness_of_an_algorithm_gives_a_warning() {
+    let text = include_str!("../fixtures/shared_procedure.tla");
+    assert_edit_warns(text, "toggle:+", "toggle:");
+}
+
+#[test]
+fn fairness_is_compared_under_the_translator_option_nof() {
+    let text = include_str!("../fixtures/generated_labels.tla");
+    assert_edit_warns(text, "--fair algorithm", "--algorithm");
+    let text = include_str!("../fixtures/shared_procedure.tla");
+    assert_edit_warns(text, "(* --", "(* PlusCal options (nof) --");
+}
+
+/// Known issue: a generated label is accepted before any statement. After this edit, the translator
+/// puts both assignments into one step.
+#[test]
+#[should_panic(expected = "is_stale = true")]
+fn known_issue_an_obsolete_generated_label_gives_a_warning() {
+    let text = include_str!("../fixtures/generated_labels.tla");
+    assert_edit_warns(text, "x := 1 }; y := 1", "x := 1; y := 1 }");
+}
+
+#[test]
+fn the_refusal_of_enabled_under_a_prime_names_its_line() {
+    let body = r"VARIABLE x
+Init == x = 0
+Step == x < 2 /\ x' = x + 1
+CanStep == ENABLED Step
+Next == Step /\ CanStep'";
+    let output = create_sandbox(body, "INIT Init NEXT Next").run_command("check Main.tla", 2);
+    crate::support::assert_contains(&output.stderr, "Main.tla:6:");
+}
+
+/// Known issue: the start state is named `Init`, and stored schedules have that name.
+#[test]
+#[should_panic(expected = "Start")]
+fn known_issue_the_start_state_keeps_its_name_with_a_level_constraint() {
+    let body = r#"VARIABLE x
+Start == x = 0
+Next == x' = 1 - x
+Spec == Start /\ [][Next]_x
+Bound == TLCGet("level") < 4"#;
+    for behavior in ["INIT Start NEXT Next", "SPECIFICATION Spec"] {
+        let sandbox = create_sandbox(body, &format!("{behavior} CONSTRAINT Bound"));
+        sandbox.write_file("log.jsonl", "{\"rule\": \"Start\"}\n");
+        sandbox.run_command("validate Main.tla log.jsonl", 0);
+    }
+}

@@ -7,9 +7,6 @@ use crate::Builtin::{StrongFairness, WeakFairness};
 pub fn compare_fairness(matcher: &Matcher) -> Comparison {
     let algorithm = matcher.algorithm;
     let has_option = |name| matcher.options.contains(&name);
-    if has_option("nof") {
-        return Ok(());
-    }
     let has_fair_next = algorithm.is_fair || has_option("wfNext");
     let default_fairness = match has_option("sf") {
         true => Some(StrongFairness),
@@ -23,6 +20,11 @@ pub fn compare_fairness(matcher: &Matcher) -> Comparison {
         }
         _ => None,
     }));
+    if has_option("nof") {
+        // The translator keeps only the `--fair` of an algorithm without processes.
+        let is_fair = algorithm.is_fair && algorithm.routines.iter().all(|it| it.process.is_none());
+        return require_match(conditions.is_empty() != is_fair, algorithm.span);
+    }
     let find_fairness = |name: &str| conditions.iter().find(|it| it.1 == name).map(|it| it.0);
     let mut overall_fairness = has_fair_next.then_some(WeakFairness);
     for routine in algorithm.routines.iter().filter(|it| !it.is_procedure) {
@@ -51,12 +53,12 @@ pub fn compare_fairness(matcher: &Matcher) -> Comparison {
         let routine = &algorithm.routines[statement.routine_index];
         if let Some(label) = statement.label.as_ref().filter(|_| routine.name != "Next")
             && let Some(name) = matcher.find_label(statement)
-            && let Some(fairness) = matcher
-                .find_action(routine)
-                .and_then(|it| find_fairness(it.0))
+            && let Some((action_name, _)) = matcher.find_action(routine)
+            && find_fairness(action_name).is_some()
         {
+            // A procedure has one condition for each fair process that calls it.
             let is_match = (label.modifier == Some("-")) == tested_labels.contains(&name)
-                && (fairness == StrongFairness
+                && (!conditions.contains(&(WeakFairness, action_name))
                     || (label.modifier == Some("+")) == find_fairness(name).is_some());
             require_match(is_match, label.span)?;
         }

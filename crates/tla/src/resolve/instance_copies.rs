@@ -165,20 +165,26 @@ fn expand_node(resolver: &Resolver, node: &Expr) -> Option<Expr> {
             .intersection(&reachable.variable_instances))
         .any(|it| resolver.copied_instances.contains(it))
     };
+    let has_capturing_operator = |arguments: &[Expr]| {
+        (arguments.iter()).any(|it| matches!(it.kind, ExprKind::Lambda(..)) && captures_itself(it))
+    };
     match &node.kind {
         ExprKind::Call(id, arguments) => {
             let callee = &resolver.specification.definitions[*id];
-            let mut operators = arguments
-                .iter()
-                .filter(|it| matches!(it.kind, ExprKind::Lambda(..)));
             (!callee.is_recursive
                 && !is_overridden(resolver, *id)
-                && operators.any(captures_itself))
+                && has_capturing_operator(arguments))
             .then(|| substitute_locals(&callee.body, &callee.parameters, arguments))
         }
         ExprKind::Let(definitions, body) => {
-            let index = (definitions.iter())
-                .position(|(_, it)| !it.is_recursive && captures_itself(&it.body))?;
+            let index = definitions.iter().position(|(local, definition)| {
+                let is_capturing_call = |it: &Expr| {
+                    matches!(&it.kind, ExprKind::Local(id, arguments)
+                        if id == local && has_capturing_operator(arguments))
+                };
+                !definition.is_recursive
+                    && (captures_itself(&definition.body) || node.contains_node(&is_capturing_call))
+            })?;
             if !passes_local_definition(node) {
                 return None;
             }

@@ -134,13 +134,16 @@ impl VoterPoll {
         })
     }
 
+    /// Restore ids have no order, so a third may be old disks from before the candidate's restore.
+    fn is_generation_discarded(&self) -> bool {
+        self.count(&self.nodes, |node| node.has_discarded(&self.generation)) > self.nodes.len() / 3
+    }
+
     /// Returns a node that is on the other side of a restore: one of it and the candidate has a
     /// generation that the log of the other has discarded.
     fn find_lost_generation(&self) -> Option<NodeId> {
         let own = self.get_own_position();
-        // Restore ids have no order, so a third may be old disks from before the candidate's restore.
-        let is_discarded = self.count(&self.nodes, |node| node.has_discarded(&self.generation))
-            > self.nodes.len() / 3;
+        let is_discarded = self.is_generation_discarded();
         let (&node, _) = self.positions.iter().find(|&(&node, position)| {
             node != self.candidate
                 && (own.has_discarded(&position.generations.settled)
@@ -253,6 +256,12 @@ impl VoterPoll {
             // That node does not vote for the candidate, so it counts as missing.
             let mut poll = self.clone();
             poll.positions.remove(&node);
+            if self.is_generation_discarded() {
+                // One at a time, the rest would fall below the threshold.
+                (poll.positions).retain(|&id, position| {
+                    id == self.candidate || !position.has_discarded(&self.generation)
+                });
+            }
             return match poll.decide() {
                 Decision::Wait(_) if self.positions[&node].has_discarded(&self.generation) => {
                     Decision::Wait(WaitCause::OutdatedLeader)

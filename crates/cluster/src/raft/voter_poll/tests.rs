@@ -313,3 +313,20 @@ fn one_fork_does_not_outweigh_five_logs_without_a_commit_index() {
     let positions = [vec![fork], vec![diverge(&current); 5]].concat();
     assert_eq!(decide(6, &positions), Decision::Defer(1));
 }
+
+#[test]
+fn an_old_third_counts_every_restored_node_as_missing() {
+    let generation = Generation::default().create_successor(6, RestoreId::default());
+    let mut old = create_position(false, Some(9));
+    (old.generations.stored, old.generations.settled) = (generation.clone(), generation.clone());
+    let restored = Position {
+        restore_id: RestoreId::create_random(),
+        ..create_position(false, Some(5))
+    };
+    let positions = [vec![old; 3], vec![restored; 3]].concat();
+    let poll = VoterPoll {
+        generation,
+        ..create_poll(6, 6, &positions)
+    };
+    assert_eq!(poll.decide(), Decision::Wait(WaitCause::OutdatedLeader));
+}

@@ -130,3 +130,9 @@ fn known_issue_an_override_keeps_its_mapping_under_the_enabled_of_an_instance() 
 fn known_issue_an_instance_parameter_for_a_constant_must_be_constant() {
     check_cases("instance_levels.txt");
 }
+
+#[test]
+#[should_panic(expected = "got error")]
+fn known_issue_a_universal_quantifier_assigns_in_the_same_order_as_in_tlc() {
+    check_cases("quantifier_order.txt");
+}

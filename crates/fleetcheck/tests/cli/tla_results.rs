@@ -409,3 +409,10 @@ Bound == TLCGet("level") < 4"#;
         sandbox.run_command("validate Main.tla log.jsonl", 0);
     }
 }
+
+#[test]
+fn translator_options_must_follow_the_word_pluscal() {
+    let text = include_str!("../fixtures/shared_procedure.tla");
+    let text = text.replace("(* --", "(* Other options (wfNext) --");
+    assert_edit_warns(&text, "Other options", "PlusCal options");
+}

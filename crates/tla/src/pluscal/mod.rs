@@ -104,9 +104,10 @@ fn compare_algorithm(file_text: &str, translation: &str) -> Option<String> {
     ))
 }
 
-/// Lists the words in the translator's `options (...)` statement.
+/// Lists the words in the translator's `PlusCal options (...)` statement.
 fn list_options(file_text: &str) -> Vec<&str> {
-    let mut parts = file_text.split("options").skip(1);
+    let mut parts = (file_text.split("PlusCal").skip(1))
+        .filter_map(|it| it.trim_start().strip_prefix("options"));
     let options = parts.find_map(|it| it.trim_start().strip_prefix('(')?.split(')').next());
     Vec::from_iter(
         options

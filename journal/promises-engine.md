@@ -23,3 +23,14 @@ An independent, model-run review of the documents numbered these items.
 | Repeated runs beside a long one finish slowly | Not tried. |
 | After node kills, a cancelled run reports less depth than it had shown | Not tried. By reading, the live status includes levels that the log gets up to 2 s later, and a failure of the leader or of member 0 can lose them. |
 | A count overflow with `--full-width` reports depth 1 or 2 | Not reproduced in 3 runs with `--search levels` on two workers: each had depth 38. |
+
+## Later trials on real processes (5bf0fe6)
+
+| Lead | Outcome |
+|---|---|
+| A stop during the final scan | The worker was idle within 0.6 s, at 60 and 134 million states |
+| A stop at 1 and 1.5 GiB | Under 0.4 s |
+| A suite at 128 MiB beside five stopped runs | All 53 runs passed |
+| 100 workers of 200 MiB | Three runs on sets took 6 to 9 s. Two runs were verified while 30 workers rejoined |
+| A model that aborts its node, imitated by kills | With 3 coordinators and 1 worker, the quorum was lost after 61 s. No such model is known |
+| Depth after kills; resizing during liveness | Both reproduced; each has its own file |

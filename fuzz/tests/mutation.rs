@@ -54,7 +54,17 @@ fn a_mutated_schedule_is_refused_or_has_an_outcome() {
         [&mutate_text(schedule, seed), model].concat()
     };
     let statistics = check_mutants(&SCHEDULE, mutate_schedule, 20, 200);
-    statistics.assert_cases_occur(&["Malformed", "NotApplicable", "Reproduced"]);
+    statistics.assert_cases_occur(&["Malformed", "Undecided", "Reproduced"]);
+    // Those models still have their violations. A schedule is not applicable to a fixed one.
+    let fixed_model = Target {
+        generate_input: |_| {
+            let model = r#"var x: 0..3; startstate x := 0 end;
+                rule "increment" x < 2 ==> x := x + 1 end; invariant "bound" x < 3;"#;
+            format!("{}\0{model}", include_str!("counter_schedule.json")).into()
+        },
+        ..SCHEDULE
+    };
+    check_mutants(&fixed_model, mutate_schedule, 20, 200).assert_cases_occur(&["NotApplicable"]);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::hash::Hash;
 
-use crate::{Cause, Location, Outline, RegionAnswer, Value};
+use crate::{Cause, Location, Outline, Value};
 
 /// Names a predicate of a state, or of a step. Its meaning is private to the interpreter.
 pub type ConditionId = usize;
@@ -62,16 +62,6 @@ pub trait Interpreter: Send + Sync {
         state: &Self::State,
         next: &Self::State,
     ) -> Result<bool, EvaluationError>;
-
-    /// Decides whether `state` leads to one that satisfies `goal`, without a bound on the states.
-    /// Returns `None` unless `goal` is the condition of a [`Form::StaysPossible`].
-    fn decide_reachability(
-        &self,
-        _goal: ConditionId,
-        _state: &Self::State,
-    ) -> Option<Result<RegionAnswer, EvaluationError>> {
-        None
-    }
 
     /// Returns the first conjunct that disables an instance of `Outline::rules[declaration]` in
     /// `state`, if one conjunct does.

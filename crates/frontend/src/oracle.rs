@@ -2,9 +2,7 @@
 
 use std::io::Read;
 
-use crate::replay::{
-    self, RegionAnswer, RegionQuery, ReplayOptions, ReplayReport, SearchStep, Target,
-};
+use crate::replay::{self, ReplayOptions, ReplayReport, SearchStep, Target};
 use crate::{
     Fairness, Interpreter, Property, Schedule, StateFacts, TraceStep, ValidationError,
     ValidationOptions, ValidationReport, Value, inspection, validate,
@@ -27,9 +25,6 @@ pub trait Oracle: Send + Sync {
     /// Runs `schedule` on a model that may have been edited since the schedule was written. The
     /// violation of the report has no sources.
     fn replay_schedule(&self, schedule: &Schedule, options: &ReplayOptions) -> ReplayReport;
-
-    /// Answers `query` with [`Interpreter::decide_reachability`].
-    fn answer_query(&self, query: &RegionQuery) -> Result<RegionAnswer, String>;
 
     /// Returns the trace of `schedule` on the model that it was written for.
     fn create_trace(&self, schedule: &Schedule) -> Result<Vec<TraceStep>, String>;
@@ -69,13 +64,6 @@ impl<I: Interpreter> Oracle for I {
 
     fn replay_schedule(&self, schedule: &Schedule, options: &ReplayOptions) -> ReplayReport {
         replay::replay_schedule(self, schedule, options)
-    }
-
-    fn answer_query(&self, query: &RegionQuery) -> Result<RegionAnswer, String> {
-        (self.create_state(query.state))
-            .and_then(|state| self.decide_reachability(query.goal, &state))
-            .ok_or("the interpreter lacks the state or the goal of the query")?
-            .map_err(|error| replay::describe_failure(&error))
     }
 
     fn create_trace(&self, schedule: &Schedule) -> Result<Vec<TraceStep>, String> {

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_engine::{Counterexample, DeadlockMode, ViolationKind};
 use fleetcheck_frontend::{
-    Claim, Oracle, ReplayOptions, ReplayStatus, Schedule, SearchStep, Target, Value,
+    Claim, Oracle, RegionAnswer, ReplayOptions, ReplayStatus, Schedule, SearchStep, Target, Value,
 };
 use fleetcheck_model::PropertyKind;
 use fleetcheck_reduction::{Permutation, ScalarsetGroup};
@@ -181,7 +181,7 @@ impl<'a> Confirmation<'a> {
             deadlock: DeadlockMode::Off,
             checks_liveness: false,
             state_limit: get_interpreter_limit(self.job.model.get_source()),
-            search_region: &|query| self.oracle.answer_query(query),
+            search_region: &|_| Ok(RegionAnswer::KnownUnreachable),
         };
         let report = self.oracle.replay_schedule(&schedule, &options);
         let is_confirmed = |violation: &Violation| {

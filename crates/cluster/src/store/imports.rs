@@ -277,6 +277,55 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the handle selects a second run")]
+    fn known_issue_the_handle_of_a_deleted_run_selects_no_imported_verdict() {
+        let mut log = TestLog::new(1);
+        let handle = log.save_run();
+        let mut run = log.find_run(handle).unwrap();
+        let result = RunResult {
+            verdict: Verdict::Verified,
+            ..RunResult::create_incomplete(&run.submission.spec, &[], String::new())
+        };
+        run.outcome = Some(Outcome::Result(result.into()));
+        log.apply_command(Command::ImportRun(log.state.export_run(run).into()));
+        log.delete_run(handle.id);
+        assert!(
+            log.find_run(handle).is_none(),
+            "the handle selects a second run"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "the deleted run has returned")]
+    fn known_issue_a_lagging_copy_restores_no_deleted_run_of_an_earlier_version() {
+        let [mut lagging, mut current] = [0, 2].map(TestLog::new);
+        let handle = lagging.save_run();
+        let mut complete = lagging.create_fork(1);
+        complete.delete_run(handle.id);
+        current.import_log(&complete);
+        current.import_log(&lagging);
+        assert!(
+            current.find_run(handle).is_none(),
+            "the deleted run has returned"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "the handle selects no run")]
+    fn known_issue_the_handle_of_a_repeated_submission_survives_an_import() {
+        let [mut diverged, mut current] = [1, 2].map(TestLog::new);
+        let mut submission = create_submission("");
+        let handle = diverged.submit_run(&submission);
+        submission.request_id = Some(0);
+        current.submit_run(&submission);
+        current.import_log(&diverged);
+        assert!(
+            current.find_run(handle).is_some(),
+            "the handle selects no run"
+        );
+    }
+
+    #[test]
     fn every_handle_of_a_run_selects_it_after_two_imports() {
         let [mut first, mut second, mut third] = [1, 2, 3].map(TestLog::new);
         let [handle, other] = [first.save_run(), second.save_run()];

@@ -155,9 +155,6 @@ fn find_unreachable_goal<I: Interpreter>(
     let region = explore_region(interpreter, state, properties, options.state_limit)?;
     for &index in &region.unmet_goals {
         let mut finding = create_finding(interpreter, index, PropertyKind::Liveness);
-        let Form::StaysPossible(goal) = interpreter.get_properties()[index].form else {
-            unreachable!("property {index} has no goal");
-        };
         let answer = match region.is_complete {
             true => RegionAnswer::Unreachable {
                 state_count: region.states.len() as u128,
@@ -165,7 +162,6 @@ fn find_unreachable_goal<I: Interpreter>(
             },
             false => (options.search_region)(&RegionQuery {
                 state: &interpreter.describe_state(state),
-                goal,
                 declaration: interpreter.get_properties()[index].declaration,
                 parameters: &finding.violation.parameters,
             })?,
@@ -182,7 +178,9 @@ fn find_unreachable_goal<I: Interpreter>(
                 Some(fired_rules),
             ),
             RegionAnswer::KnownUnreachable => (
-                "no state reachable from the last one satisfies it (shown for a superset of them)"
+                "the search found that no state reachable from the last one satisfies it; the \
+                 interpreter replayed every step and cross-checked a sample of those states, and \
+                 `replay` checks all"
                     .to_owned(),
                 None,
             ),

@@ -18,13 +18,12 @@ use fleetcheck_model::DeadlockMode;
 use serde::Serialize;
 
 use crate::catalog::Catalogs;
-use crate::{Binding, Claim, ConditionId, Interpreter, Schedule, TraceStep, Value, Violation};
+use crate::{Binding, Claim, Interpreter, Schedule, TraceStep, Value, Violation};
 pub(crate) use checks::check_step;
 use ending::{check_deadlock, check_goals, check_lasso, close_loop};
 use goal::{Goal, find_ambiguity, find_unresolved_step};
 pub(crate) use naming::name_path;
 pub use naming::{SearchStep, Target};
-pub(crate) use region::describe_failure;
 use substitution::find_moved_steps;
 use walk::{Halt, Walk};
 
@@ -70,7 +69,6 @@ pub struct ReplayOptions<'a> {
 /// Asks whether `state` leads to the goal of an instance of `Outline::liveness[declaration]`.
 pub struct RegionQuery<'a> {
     pub state: &'a [Value],
-    pub goal: ConditionId,
     pub declaration: usize,
     pub parameters: &'a [Binding],
 }
@@ -82,7 +80,7 @@ pub enum RegionAnswer {
         /// The declaration and the parameter values of each rule instance that fires on the way.
         fired_rules: HashSet<(usize, Vec<String>)>,
     },
-    /// It was shown for a superset of the reachable states.
+    /// An earlier search has shown it.
     KnownUnreachable,
 }
 

@@ -93,7 +93,7 @@ impl<State: Eq + std::hash::Hash> Region<State> {
     }
 }
 
-pub(crate) fn describe_failure(error: &EvaluationError) -> String {
+fn describe_failure(error: &EvaluationError) -> String {
     if error.is_limit {
         return error.describe_limit();
     }

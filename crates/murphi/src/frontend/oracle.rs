@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 
 use fleetcheck_frontend::{
     self as frontend, ConditionId, Conjunct, Declaration, EvaluationError, Fairness, Firing, Form,
-    Formula, Outline, RegionAnswer, StopFlag, Value,
+    Formula, Outline, StopFlag, Value,
 };
 use fleetcheck_model::{Failure, FairnessKind};
 
 use super::instances::{Instances, get_domain, list_instances, select_offsets};
 use super::{MurphiModel, locate_line};
-use crate::interpreter::{Effect, Instantiation, Interpreter, Reachability, State};
+use crate::interpreter::{Effect, Instantiation, Interpreter, State};
 use crate::typed::{CoverId, Property, Rule};
 
 enum Condition<'m> {
@@ -241,35 +241,6 @@ impl frontend::Interpreter for MurphiInterpreter<'_> {
                 .map(|change| change.as_ref() == Some(next)),
         };
         result.map_err(convert_failure)
-    }
-
-    fn decide_reachability(
-        &self,
-        goal: ConditionId,
-        state: &State,
-    ) -> Option<Result<RegionAnswer, EvaluationError>> {
-        let Condition::Property(goal) = &self.conditions[goal] else {
-            return None;
-        };
-        let describe_rule = |rule: &Instantiation<Rule>| {
-            let parameters = rule.describe_instance(&self.source.model).parameters;
-            (rule.index, parameters.into_iter().map(|it| it.1).collect())
-        };
-        Some(match self.interpreter.decide_reachability(state, goal) {
-            Ok(Reachability::Reachable) => Ok(RegionAnswer::Reachable),
-            Ok(Reachability::Unreachable {
-                state_count,
-                is_rule_fired,
-            }) => Ok(RegionAnswer::Unreachable {
-                state_count: state_count as u128,
-                fired_rules: (self.interpreter.rules.iter().zip(is_rule_fired))
-                    .filter(|(_, is_fired)| *is_fired)
-                    .map(|(rule, _)| describe_rule(rule))
-                    .collect(),
-            }),
-            Ok(Reachability::UnreachableInSuperset) => Ok(RegionAnswer::KnownUnreachable),
-            Err(failure) => Err(convert_failure(failure)),
-        })
     }
 
     fn find_false_conjunct(

@@ -1,12 +1,10 @@
 //! The memory, bindings and limits of one evaluation.
 
 use std::borrow::Cow;
-use std::cell::RefCell;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use fleetcheck_model::Failure;
 
-use super::unknown_values::assume_unknown;
 use super::{Interpreter, Slot};
 use crate::TypedModel;
 use crate::typed::{Alias, CoverId, Header, Rule, Span, TypeId, VariableId, VariableKind};
@@ -14,26 +12,12 @@ use crate::typed::{Alias, CoverId, Header, Rule, Span, TypeId, VariableId, Varia
 /// Loop iterations plus calls in one evaluation. It only makes the replay of an endless loop
 /// terminate, and is far above what compiled code permits.
 const MAX_STEP_COUNT: u64 = 1 << 28;
-const MAX_SPECULATIVE_STEP_COUNT: u64 = 1 << 20;
 
 /// Why an evaluation ends early.
 pub(super) enum Interrupt {
     /// An `assume` statement is false.
     Abandoned,
     Failed(Box<Failure>),
-    /// An abstract evaluation needs the value of the global at this address.
-    Unknown(Address),
-}
-
-impl Interrupt {
-    /// Whether a step that ends in this way certainly has no successor.
-    pub fn excludes_successor(&self) -> bool {
-        match self {
-            Self::Abandoned => true,
-            Self::Failed(failure) => !failure.is_limit,
-            Self::Unknown(_) => false,
-        }
-    }
 }
 
 pub(super) type Evaluated<T> = Result<T, Interrupt>;
@@ -45,11 +29,7 @@ pub(super) struct Evaluation<'a> {
     pub model: &'a TypedModel,
     stop: &'a AtomicBool,
     pub globals: Cow<'a, [Slot]>,
-    /// Receives the addresses of the globals that are read, in order.
-    pub read_addresses: Option<&'a RefCell<Vec<Address>>>,
-    /// Whether slots may be [unknown](super::unknown_values).
-    pub is_abstract: bool,
-    pub stack: Vec<Slot>,
+    stack: Vec<Slot>,
     /// The last entry of a variable belongs to its innermost activation.
     bindings: Vec<(VariableId, Address)>,
     pub covers_hit: Vec<CoverId>,
@@ -63,8 +43,6 @@ impl<'a> Evaluation<'a> {
             model: interpreter.model,
             stop: &interpreter.stop,
             globals: Cow::Borrowed(state),
-            read_addresses: None,
-            is_abstract: false,
             stack: Vec::new(),
             bindings: Vec::new(),
             covers_hit: Vec::new(),
@@ -73,20 +51,11 @@ impl<'a> Evaluation<'a> {
         }
     }
 
-    /// Returns an evaluation of a `state` that may be unreachable, in which a loop need not terminate.
-    pub fn new_abstract(interpreter: &'a Interpreter, state: &'a [Slot]) -> Self {
-        Self {
-            is_abstract: true,
-            step_count: MAX_STEP_COUNT - MAX_SPECULATIVE_STEP_COUNT,
-            ..Self::new(interpreter, state)
-        }
-    }
-
     /// Returns whether the guard held.
     pub fn run_rule(&mut self, rule: &Rule, arguments: &[i64]) -> Evaluated<bool> {
         self.bind_header(&rule.header, arguments)?;
         if let Some(guard) = &rule.guard
-            && !assume_unknown(self.evaluate_condition(guard))?
+            && !self.evaluate_condition(guard)?
         {
             return Ok(false);
         }
@@ -163,12 +132,7 @@ impl<'a> Evaluation<'a> {
     pub fn read_slots(&self, address: Address, slot_count: usize) -> &[Slot] {
         match address.checked_sub(self.globals.len()) {
             Some(offset) => &self.stack[offset..][..slot_count],
-            None => {
-                if let Some(addresses) = self.read_addresses {
-                    addresses.borrow_mut().extend(address..address + slot_count);
-                }
-                &self.globals[address..][..slot_count]
-            }
+            None => &self.globals[address..][..slot_count],
         }
     }
 

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use super::Slot;
-use super::evaluation::{Address, Evaluated, Evaluation, Interrupt, fail_at};
+use super::evaluation::{Address, Evaluated, Evaluation, fail_at};
 use crate::ensure_stack;
 use crate::typed::{
     BinaryOperator, Expression, ExpressionKind, Quantifier, TypeId, TypeKind, UnaryOperator,
@@ -59,9 +59,7 @@ impl Evaluation<'_> {
             }
             ExpressionKind::IsUndefined(operand) => {
                 let address = self.locate_designator(operand)?;
-                let slots = self.read_slots(address, 1);
-                self.require_known(slots)?;
-                Ok(slots[0].is_none().into())
+                Ok(self.read_slots(address, 1)[0].is_none().into())
             }
         })
     }
@@ -136,7 +134,6 @@ impl Evaluation<'_> {
     }
 
     fn require_defined(&self, slot: Slot, expression: &Expression) -> Evaluated<i64> {
-        self.require_known(&[slot])?;
         slot.map_or_else(
             || self.fail_with_source("read of undefined value", expression),
             Ok,
@@ -169,17 +166,12 @@ impl Evaluation<'_> {
 
     /// Evaluates `operands` until one equals `expected`, and returns whether one does.
     fn find_operand(&mut self, operands: &[Expression], expected: bool) -> Evaluated<bool> {
-        let mut result = Ok(false);
         for operand in operands {
-            match self.evaluate_condition(operand) {
-                Ok(value) if value == expected => return Ok(true),
-                Ok(_) => {}
-                Err(unknown @ Interrupt::Unknown(_)) => result = result.and(Err(unknown)),
-                // An unknown operand before this one may prevent its evaluation.
-                Err(interrupt) => return result.and(Err(interrupt)),
+            if self.evaluate_condition(operand)? == expected {
+                return Ok(true);
             }
         }
-        result
+        Ok(false)
     }
 
     /// Evaluates `body` per value of `quantifier` until it equals `expected`, and returns whether it does.
@@ -208,7 +200,7 @@ impl Evaluation<'_> {
         whole: &Expression,
     ) -> Evaluated<i64> {
         if !self.model.types.is_scalar(left.type_id) {
-            let is_equal = self.evaluate_known(left)? == self.evaluate_known(right)?;
+            let is_equal = self.evaluate_slots(left)? == self.evaluate_slots(right)?;
             return Ok((is_equal == (operator == BinaryOperator::Equal)).into());
         }
         let (left, right) = (self.evaluate_scalar(left)?, self.evaluate_scalar(right)?);

@@ -6,9 +6,7 @@
 mod conjuncts;
 mod evaluation;
 mod expressions;
-mod reachability;
 mod statements;
-mod unknown_values;
 
 use std::collections::BTreeSet;
 
@@ -19,7 +17,6 @@ use crate::TypedModel;
 use crate::typed::{CoverId, Header, Property, Rule};
 use evaluation::{Evaluation, Interrupt};
 pub(crate) use expressions::apply_operator;
-pub use reachability::Reachability;
 
 /// The value of one scalar; `None` is undefined.
 pub type Slot = Option<i64>;
@@ -136,7 +133,6 @@ impl<'m> Interpreter<'m> {
             Ok(true) => self.apply_assumptions(evaluation.globals.into_owned()),
             Ok(false) | Err(Interrupt::Abandoned) => Effect::Disabled,
             Err(Interrupt::Failed(failure)) => Effect::Failed(*failure),
-            Err(Interrupt::Unknown(_)) => unreachable!("the evaluation is concrete"),
         };
         let covers_hit = match effect {
             Effect::Fired(_) => evaluation.covers_hit,
@@ -169,7 +165,6 @@ impl<'m> Interpreter<'m> {
             Ok(holds) => Ok((holds, evaluation.covers_hit)),
             Err(Interrupt::Abandoned) => unreachable!("no property reaches an `assume` statement"),
             Err(Interrupt::Failed(failure)) => Err(*failure),
-            Err(Interrupt::Unknown(_)) => unreachable!("the evaluation is concrete"),
         }
     }
 

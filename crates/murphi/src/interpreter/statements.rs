@@ -4,7 +4,6 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use super::Slot;
 use super::evaluation::{Address, Evaluated, Evaluation, Interrupt, exceed_limit, fail_at};
-use super::unknown_values::{assume_unknown, create_unknown_slot};
 use crate::ensure_stack;
 use crate::limits::MAX_CALL_DEPTH;
 use crate::typed::{
@@ -13,7 +12,7 @@ use crate::typed::{
 };
 
 /// `Break` is a `return` statement, with its operand and the operand's value.
-pub(super) type Flow<'s> = ControlFlow<Option<(&'s Expression, Vec<Slot>)>>;
+type Flow<'s> = ControlFlow<Option<(&'s Expression, Vec<Slot>)>>;
 
 impl Evaluation<'_> {
     pub fn run_block<'s>(&mut self, block: &'s [Statement]) -> Evaluated<Flow<'s>> {
@@ -32,17 +31,22 @@ impl Evaluation<'_> {
                 branches,
                 otherwise,
             } => {
-                return self.run_branches(branches, otherwise);
+                for (condition, body) in branches {
+                    if self.evaluate_condition(condition)? {
+                        return self.run_block(body);
+                    }
+                }
+                return self.run_block(otherwise);
             }
             StatementKind::Switch {
                 value,
                 cases,
                 otherwise,
             } => {
-                let value = self.evaluate_known(value)?;
+                let value = self.evaluate_strictly(value)?;
                 for (labels, body) in cases {
                     for label in labels {
-                        if self.evaluate_known(label)? == value {
+                        if self.evaluate_strictly(label)? == value {
                             return self.run_block(body);
                         }
                     }
@@ -77,35 +81,10 @@ impl Evaluation<'_> {
         Ok(Continue(()))
     }
 
-    fn run_branches<'s>(
-        &mut self,
-        branches: &'s [(Expression, Vec<Statement>)],
-        otherwise: &'s [Statement],
-    ) -> Evaluated<Flow<'s>> {
-        for (index, (condition, body)) in branches.iter().enumerate() {
-            match self.evaluate_condition(condition) {
-                Ok(true) => return self.run_block(body),
-                Ok(false) => {}
-                Err(Interrupt::Unknown(source)) => {
-                    return self.join_branches(source, body, |it| {
-                        it.run_branches(&branches[index + 1..], otherwise)
-                    });
-                }
-                Err(interrupt) => return Err(interrupt),
-            }
-        }
-        self.run_block(otherwise)
-    }
-
     fn run_simple_statement(&mut self, statement: &Statement) -> Evaluated<()> {
         match &statement.kind {
             StatementKind::Assign { target, value } => {
-                let slots = match self.evaluate_strictly(value) {
-                    Err(Interrupt::Unknown(source)) => {
-                        vec![create_unknown_slot(source); self.count_slots(target.type_id)]
-                    }
-                    result => result?,
-                };
+                let slots = self.evaluate_strictly(value)?;
                 let address = self.locate_designator(target)?;
                 self.check_slots(&slots, target.type_id, "assigned value", target)?;
                 self.write_slots(address, &slots);
@@ -122,21 +101,19 @@ impl Evaluation<'_> {
             }
             StatementKind::Call(call) => drop(self.call_function(call, statement.span)?),
             StatementKind::Assert { condition, message } => {
-                if !assume_unknown(self.evaluate_condition(condition))? {
+                if !self.evaluate_condition(condition)? {
                     let describe =
                         || format!("assertion {} failed", self.quote_source(condition.span));
                     return fail_at(statement.span, message.clone().unwrap_or_else(describe));
                 }
             }
             StatementKind::Assume(condition) => {
-                if !assume_unknown(self.evaluate_condition(condition))? {
+                if !self.evaluate_condition(condition)? {
                     return Err(Interrupt::Abandoned);
                 }
             }
             StatementKind::Cover { cover, condition } => {
-                if assume_unknown(self.evaluate_condition(condition))?
-                    && !self.covers_hit.contains(cover)
-                {
+                if self.evaluate_condition(condition)? && !self.covers_hit.contains(cover) {
                     self.covers_hit.push(*cover);
                 }
             }
@@ -154,12 +131,6 @@ impl Evaluation<'_> {
         self.evaluate_slots(expression)
     }
 
-    /// Like `evaluate_strictly`, for an operand of a comparison.
-    pub fn evaluate_known(&mut self, expression: &Expression) -> Evaluated<Vec<Slot>> {
-        let slots = self.evaluate_strictly(expression)?;
-        self.require_known(&slots).map(|()| slots)
-    }
-
     /// Checks a defined scalar against the bounds of `type_id`. Aggregates need no check.
     fn check_slots(
         &self,
@@ -169,9 +140,7 @@ impl Evaluation<'_> {
         context: &Expression,
     ) -> Evaluated<()> {
         match slots {
-            [Some(value)]
-                if self.model.types.is_scalar(type_id) && self.require_known(slots).is_ok() =>
-            {
+            [Some(value)] if self.model.types.is_scalar(type_id) => {
                 self.check_range(*value, type_id, role, context).map(drop)
             }
             _ => Ok(()),

@@ -29,6 +29,10 @@ impl Tombstones {
         }
     }
 
+    pub(super) fn get_checksum(&self, id: RunId) -> Option<u32> {
+        self.0.get(&id).copied()
+    }
+
     /// Returns `false` if the deleted run with the id of `handle` is known to be another one.
     pub(super) fn may_match_handle(&self, handle: RunHandle) -> bool {
         (self.0.get(&handle.id).zip(handle.key_checksum)).is_none_or(|(&kept, given)| kept == given)

@@ -4,17 +4,37 @@
 //! the term in which it was submitted together with its first id. That identity outlives the rows of
 //! a deleted run, and costs one range per leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveMap;
 use serde::{Deserialize, Serialize};
 
+use super::deletion::Tombstones;
 use super::{Run, RunHandle, RunIdSet};
 use crate::RunId;
 
-/// The first ids of deleted runs, by the term of their submission.
-pub type Deletions = BTreeMap<u64, RunIdSet>;
+/// The identities of deleted runs.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Deletions {
+    /// First ids, by the term of the submission.
+    by_term: BTreeMap<u64, RunIdSet>,
+    /// First ids with their checksums, for the term 0.
+    without_term: BTreeSet<(RunId, u32)>,
+}
+
+impl Deletions {
+    pub fn is_empty(&self) -> bool {
+        self.by_term.is_empty() && self.without_term.is_empty()
+    }
+
+    /// Whether this has the run that has `id` and `origin`.
+    fn contains_run(&self, id: RunId, origin: &Origin) -> bool {
+        let (term, first_id) = origin.get_identity(id);
+        (self.by_term.get(&term)).is_some_and(|ids| ids.contains(&first_id))
+            || (origin.checksum).is_some_and(|it| self.without_term.contains(&(first_id, it)))
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
@@ -22,12 +42,17 @@ pub struct Origin {
     term: u64,
     /// The id of the run minus each id that it had before an import, oldest first. It wraps.
     id_offsets: Vec<u64>,
+    /// The checksum of the handle of an exported run with the term 0, which all logs share.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    checksum: Option<u32>,
 }
 
 impl Origin {
     pub fn new(term: u64) -> Self {
-        let id_offsets = Vec::new();
-        Self { term, id_offsets }
+        Self {
+            term,
+            ..Self::default()
+        }
     }
 
     /// Returns the term and the first id of the run that now has `id`.
@@ -44,6 +69,24 @@ pub struct ExportedRun {
     pub origin: Origin,
     /// The term of the leader that imports the run.
     pub import_term: u64,
+    aliases: Vec<Alias>,
+}
+
+/// An unfinished run of a diverged log that was not imported, because `target` has its key and request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Alias {
+    handle: RunHandle,
+    origin: Origin,
+    target: RunHandle,
+}
+
+impl Alias {
+    /// Whether the run ever had `handle`.
+    fn has_handle(&self, handle: RunHandle) -> bool {
+        let offset = self.handle.id.wrapping_sub(handle.id);
+        handle.key_checksum == self.handle.key_checksum
+            && (offset == 0 || self.origin.id_offsets.contains(&offset))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,11 +96,24 @@ pub struct RunOrigins {
     /// What diverged logs have deleted. A lagging copy of such a log still holds those runs.
     imported_deletions: Deletions,
     import_terms: RangeInclusiveMap<RunId, u64>,
+    aliases: Vec<Alias>,
 }
 
 impl RunOrigins {
     pub fn get_origin(&self, id: RunId) -> Origin {
         self.by_id.get(&id).cloned().unwrap_or_default()
+    }
+
+    pub fn export_run(&self, run: Run) -> ExportedRun {
+        let (handle, mut origin) = (run.get_handle(), self.get_origin(run.id));
+        origin.checksum = handle.key_checksum.filter(|_| origin.term == 0);
+        let aliases = self.aliases.iter().filter(|alias| alias.target == handle);
+        ExportedRun {
+            run,
+            origin,
+            import_term: 0,
+            aliases: aliases.cloned().collect(),
+        }
     }
 
     pub fn insert_submission(&mut self, id: RunId, term: u64) {
@@ -75,6 +131,32 @@ impl RunOrigins {
         }
         self.by_id.insert(id..=id, origin);
         self.import_terms.insert(id..=id, exported.import_term);
+        self.copy_aliases(exported, RunHandle::new(id, &exported.run.submission));
+    }
+
+    /// Makes each handle of `exported`, which is not imported, select `target`.
+    pub fn insert_alias(&mut self, exported: &ExportedRun, target: RunHandle) {
+        self.aliases.push(Alias {
+            handle: exported.run.get_handle(),
+            origin: exported.origin.clone(),
+            target,
+        });
+        self.copy_aliases(exported, target);
+    }
+
+    fn copy_aliases(&mut self, exported: &ExportedRun, target: RunHandle) {
+        let aliases = exported.aliases.iter().cloned();
+        (self.aliases).extend(aliases.map(|alias| Alias { target, ..alias }));
+    }
+
+    pub fn find_alias_target(&self, handle: RunHandle) -> Option<RunHandle> {
+        let alias = self.aliases.iter().find(|alias| alias.has_handle(handle));
+        alias.map(|alias| alias.target)
+    }
+
+    /// Whether the runs `first` and `second` stem from one submission, given equal checksums.
+    pub fn has_equal_identity(&self, first: RunId, second: RunId) -> bool {
+        self.get_origin(first).get_identity(first) == self.get_origin(second).get_identity(second)
     }
 
     /// Returns the term of the leader that assigned `id` in this log.
@@ -106,21 +188,20 @@ impl RunOrigins {
         ids.any(|id| {
             is_deleted_here(RunHandle::new(id, &exported.run.submission))
                 && self.get_origin(id).get_identity(id) == identity
-        }) || self.has_imported_deletion(identity)
-    }
-
-    fn has_imported_deletion(&self, (term, first_id): (u64, RunId)) -> bool {
-        (self.imported_deletions.get(&term)).is_some_and(|ids| ids.contains(&first_id))
+        }) || (self.imported_deletions).contains_run(exported.run.id, &exported.origin)
     }
 
     /// Returns the identities of the `deleted_runs` that were submitted to this log. The other log may
-    /// have restored an imported one from a backup, and the term 0 identifies no run.
-    pub fn export_deletions(&self, deleted_runs: &RunIdSet) -> Deletions {
-        let mut deletions = Deletions::new();
-        for id in deleted_runs.iter().flat_map(RangeInclusive::clone) {
-            let term = self.get_origin(id).term;
-            if term != 0 && !self.is_imported(id) {
-                deletions.entry(term).or_default().insert(id..=id);
+    /// have restored an imported one from a backup. With the term 0, only a tombstone identifies a run.
+    pub fn export_deletions(&self, deleted_runs: &RunIdSet, tombstones: &Tombstones) -> Deletions {
+        let mut deletions = Deletions::default();
+        let ids = deleted_runs.iter().flat_map(RangeInclusive::clone);
+        for id in ids.filter(|&id| !self.is_imported(id)) {
+            match self.get_origin(id).term {
+                0 => {
+                    (deletions.without_term).extend(tombstones.get_checksum(id).map(|it| (id, it)))
+                }
+                term => deletions.by_term.entry(term).or_default().insert(id..=id),
             }
         }
         deletions
@@ -129,13 +210,15 @@ impl RunOrigins {
     /// Records `deletions`, and returns the imported runs that are deleted. Other runs stay, because
     /// a backup may have been restored in order to get them back.
     pub fn import_deletions(&mut self, deletions: Deletions) -> RunIdSet {
-        for (term, ids) in deletions {
-            self.imported_deletions.entry(term).or_default().extend(ids);
+        let all = &mut self.imported_deletions;
+        for (term, ids) in deletions.by_term {
+            all.by_term.entry(term).or_default().extend(ids);
         }
+        all.without_term.extend(deletions.without_term);
+        (self.aliases).retain(|alias| !all.contains_run(alias.handle.id, &alias.origin));
         let imports = (self.by_id.iter()).filter(|(_, origin)| !origin.id_offsets.is_empty());
-        let ids = imports.flat_map(|(range, origin)| {
-            (range.clone()).filter(|&id| self.has_imported_deletion(origin.get_identity(id)))
-        });
+        let ids = imports
+            .flat_map(|(range, origin)| (range.clone()).filter(|&id| all.contains_run(id, origin)));
         ids.map(|id| id..=id).collect()
     }
 }

@@ -258,12 +258,11 @@ impl LogState {
     }
 
     pub fn export_run(&self, run: Run) -> ExportedRun {
-        let origin = self.origins.get_origin(run.id);
-        ExportedRun {
-            run,
-            origin,
-            import_term: 0,
-        }
+        self.origins.export_run(run)
+    }
+
+    pub fn export_deletions(&self) -> Deletions {
+        (self.origins).export_deletions(&self.deleted_runs, &self.tombstones)
     }
 
     fn import_run(&mut self, exported: &ExportedRun) -> Result<Effect, Rejection> {

@@ -128,7 +128,7 @@ impl RunImporter {
             Ok((Arc::new(store), state))
         };
         let (store, state) = spawn_blocking(load_log).await??;
-        let deletions = state.origins.export_deletions(&state.deleted_runs);
+        let deletions = state.export_deletions();
         if !deletions.is_empty() {
             self.send_batch(vec![Command::ImportDeletions(deletions)])
                 .await?;

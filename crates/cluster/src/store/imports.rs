@@ -12,6 +12,8 @@ pub enum ImportAction {
     Insert,
     /// A backup, or a lagging copy of the diverged log, has supplied this run without its outcome.
     Finish(RunId),
+    /// The run is unfinished, and this one has its key and request. Its handle will select this one.
+    Alias(RunHandle),
 }
 
 fn has_verdict(run: &Run) -> bool {
@@ -37,36 +39,55 @@ impl Store {
         if let Some(run) = copies.iter().find(|run| run.outcome.is_none()) {
             return Ok((exported.run.outcome.as_ref()).map(|_| ImportAction::Finish(run.id)));
         }
-        let is_redundant = if !copies.is_empty() {
+        if (state.origins).is_deleted(exported, |handle| state.is_deleted(handle)) {
+            return Ok(None);
+        }
+        if !copies.is_empty() {
             // A run ends once, so its verdict cannot replace a cancellation. It becomes a second run.
-            !has_verdict(&exported.run) || copies.into_iter().any(has_verdict)
-        } else {
-            // A deposed leader holds submissions that their clients have since repeated.
-            let is_retry = |run: &Run| run.submission.spec.is_same_request(&submission.spec);
-            exported.run.outcome.is_none() && runs.iter().any(is_retry)
-                || state.recent_requests.find_response(submission).is_some()
-        };
-        let is_known =
-            is_redundant || (state.origins).is_deleted(exported, |handle| state.is_deleted(handle));
-        Ok((!is_known).then_some(ImportAction::Insert))
+            let is_new = has_verdict(&exported.run) && !copies.into_iter().any(has_verdict);
+            return Ok(is_new.then_some(ImportAction::Insert));
+        }
+        if state.recent_requests.find_response(submission).is_some() {
+            return Ok(None);
+        }
+        if exported.run.outcome.is_some() {
+            return Ok(Some(ImportAction::Insert));
+        }
+        if (state.origins.find_alias_target(exported.run.get_handle())).is_some() {
+            return Ok(None);
+        }
+        // A deposed leader holds submissions that their clients have since repeated.
+        let is_retry = |run: &&Run| run.submission.spec.is_same_request(&submission.spec);
+        Ok(Some(match runs.iter().find(is_retry) {
+            Some(run) => ImportAction::Alias(run.get_handle()),
+            None => ImportAction::Insert,
+        }))
     }
 
     /// Returns `handle` with the id that its run has in `state`, which an import changes.
     pub fn resolve_handle(&self, state: &LogState, handle: RunHandle) -> Result<RunHandle> {
-        let ids = Vec::from_iter(state.origins.iter_imported_ids(handle.id));
-        if !handle.has_checksum() || ids.is_empty() {
+        if !handle.has_checksum() {
             return Ok(handle);
         }
-        for &id in [handle.id].iter().chain(&ids) {
-            let candidate = RunHandle { id, ..handle };
-            if self.find_handle(state, id)? == Some(candidate) {
-                return Ok(candidate);
+        let ids = state.origins.iter_imported_ids(handle.id);
+        let imports = Vec::from_iter(ids.map(|id| RunHandle { id, ..handle }));
+        let alias_target = state.origins.find_alias_target(handle);
+        if imports.is_empty() && alias_target.is_none() {
+            return Ok(handle);
+        }
+        let candidates = [handle].into_iter().chain(imports.iter().copied());
+        for candidate in candidates.clone() {
+            if self.find_handle(state, candidate.id)? == Some(candidate) {
+                // The deletion of a run does not pass its handle on to its second run.
+                let mut predecessors = candidates.take_while(|&it| it != candidate);
+                let deleted = predecessors.find(|&it| {
+                    state.is_deleted(it) && state.origins.has_equal_identity(it.id, candidate.id)
+                });
+                return Ok(deleted.unwrap_or(candidate));
             }
         }
-        let mut candidates = ids.into_iter().map(|id| RunHandle { id, ..handle });
-        Ok(candidates
-            .find(|&it| state.is_deleted(it))
-            .unwrap_or(handle))
+        let deleted = imports.into_iter().find(|&it| state.is_deleted(it));
+        Ok(deleted.or(alias_target).unwrap_or(handle))
     }
 }
 
@@ -146,7 +167,7 @@ mod tests {
         }
 
         fn import_log(&mut self, Self { store, state, .. }: &Self) {
-            let deletions = state.origins.export_deletions(&state.deleted_runs);
+            let deletions = state.export_deletions();
             self.apply_command(Command::ImportDeletions(deletions));
             for run in (1..=state.last_run_id).filter_map(|id| store.find_run(state, id).unwrap()) {
                 self.apply_command(Command::ImportRun(state.export_run(run).into()));
@@ -277,8 +298,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the handle selects a second run")]
-    fn known_issue_the_handle_of_a_deleted_run_selects_no_imported_verdict() {
+    fn the_handle_of_a_deleted_run_selects_no_imported_verdict() {
         let mut log = TestLog::new(1);
         let handle = log.save_run();
         let mut run = log.find_run(handle).unwrap();
@@ -296,33 +316,50 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the deleted run has returned")]
-    fn known_issue_a_lagging_copy_restores_no_deleted_run_of_an_earlier_version() {
-        let [mut lagging, mut current] = [0, 2].map(TestLog::new);
+    fn a_lagging_copy_restores_no_deleted_run_of_an_earlier_version() {
+        let mut lagging = TestLog::new(0);
         let handle = lagging.save_run();
         let mut complete = lagging.create_fork(1);
         complete.delete_run(handle.id);
-        current.import_log(&complete);
-        current.import_log(&lagging);
-        assert!(
-            current.find_run(handle).is_none(),
-            "the deleted run has returned"
-        );
+        for logs in [[&complete, &lagging], [&lagging, &complete]] {
+            let mut current = TestLog::new(2);
+            logs.into_iter().for_each(|log| current.import_log(log));
+            assert!(
+                current.find_run(handle).is_none(),
+                "the deleted run has returned"
+            );
+        }
     }
 
     #[test]
-    #[should_panic(expected = "the handle selects no run")]
-    fn known_issue_the_handle_of_a_repeated_submission_survives_an_import() {
+    fn the_handle_of_a_repeated_submission_survives_an_import() {
         let [mut diverged, mut current] = [1, 2].map(TestLog::new);
         let mut submission = create_submission("");
         let handle = diverged.submit_run(&submission);
         submission.request_id = Some(0);
-        current.submit_run(&submission);
+        let retry = current.submit_run(&submission);
         current.import_log(&diverged);
-        assert!(
-            current.find_run(handle).is_some(),
-            "the handle selects no run"
-        );
+        let expected_state = current.state.clone();
+        current.import_log(&diverged);
+        assert_eq!(current.state, expected_state);
+        assert_eq!(current.find_run(handle).unwrap().get_handle(), retry);
+
+        let mut later = TestLog::new(3);
+        later.save_run();
+        later.import_log(&current);
+        assert_eq!(later.find_run(handle).unwrap().id, 2);
+
+        // The handle prefers its own run, and never returns to the retry.
+        diverged.cancel_run(handle.id);
+        current.import_log(&diverged);
+        assert_eq!(current.find_run(handle).unwrap().id, 2);
+        current.delete_run(2);
+        assert_eq!(current.find_run(handle), None);
+
+        diverged.delete_run(handle.id);
+        later.import_log(&diverged);
+        assert_eq!(later.find_run(handle), None);
+        assert!(later.find_run(retry).is_some());
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! snapshot and because a snapshot's runs arrive before it does.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use redb::{Durability, ReadableMultimapTable, ReadableTable};
@@ -149,6 +150,10 @@ impl Store {
             Command::ImportRun(exported) => match self.plan_import(state, exported)? {
                 Some(ImportAction::Insert) => state.apply_command(command),
                 Some(ImportAction::Finish(id)) => state.finish_imported_run(id, &exported.run),
+                Some(ImportAction::Alias(target)) => {
+                    Arc::make_mut(&mut state.origins).insert_alias(exported, target);
+                    Ok(create_effect(target.id))
+                }
                 None => Ok(create_effect(state.last_run_id)),
             },
             _ => state.apply_command(command),

@@ -43,7 +43,6 @@ pub struct Origin {
     /// The id of the run minus each id that it had before an import, oldest first. It wraps.
     id_offsets: Vec<u64>,
     /// The checksum of the handle of an exported run with the term 0, which all logs share.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     checksum: Option<u32>,
 }
 

@@ -137,6 +137,9 @@ mod tests {
         }
 
         fn apply_command(&mut self, command: Command) -> RunId {
+            // Commands reach the leader as postcard.
+            let command: Command =
+                postcard::from_bytes(&postcard::to_stdvec(&command).unwrap()).unwrap();
             self.commands.push(command.clone());
             let responses = self.store.apply_commands(&mut self.state, vec![command]);
             responses.unwrap().remove(0).unwrap()

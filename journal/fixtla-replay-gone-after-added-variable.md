@@ -6,5 +6,4 @@
 - **Fix:** Once the path has left the recorded states, a step that changes other fields than it did is searched like a blocked one.
 - **Test:** `edited_models::step_that_leaves_an_enabled_rule_is_not_harmless_after_an_edit_of_the_state`.
 - **Cost:** In a large model, a fix that renames a variable which the steps change can be undecided.
-- **Still open:** After such an edit, a rule that writes other values to the same fields counts as taking its step. So does every
-  enabled rule of a schedule without checksums. Trying all firings for those steps would be a search of the whole model.
+- **Later:** [Every step that leaves its recorded state has substitutes](replay-gone-after-exchanged-values.md).

@@ -182,6 +182,7 @@ impl<'a> Confirmation<'a> {
             checks_liveness: false,
             state_limit: get_interpreter_limit(self.job.model.get_source()),
             search_region: &|_| Ok(RegionAnswer::KnownUnreachable),
+            exclude_violation: &|| Err("the search has found the violation".to_owned()),
         };
         let report = self.oracle.replay_schedule(&schedule, &options);
         let is_confirmed = |violation: &Violation| {

@@ -17,6 +17,7 @@ mod language;
 mod prefix_search;
 mod region;
 mod replay;
+mod replay_search;
 mod resources;
 mod result;
 mod set_model;

@@ -1,12 +1,6 @@
 //! Decides with the engine whether one state leads to the goal of a "stays possible" property.
 
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{self, RecvTimeoutError};
-
-use fleetcheck_engine::{
-    DeadlockMode, Engine, MemoryPool, Participant, Problem, Resources, Summary, ViolationKind,
-    run_alone,
-};
+use fleetcheck_engine::{DeadlockMode, ViolationKind};
 use fleetcheck_frontend::{
     Binding, Executable, LowerRequest, RegionAnswer, RegionQuery, SourceModel,
 };
@@ -14,10 +8,9 @@ use fleetcheck_model::Instance;
 use fleetcheck_model::ir::{Base, Command, Condition, Expr, Location, Operator, Program};
 
 use crate::compile::Compiled;
-use crate::stop::{POLL_INTERVAL, run_until_stopped};
-use crate::{
-    MODEL_STACK_BYTES, ReplayLimits, RunSpec, get_default_memory_limit, get_default_thread_count,
-};
+use crate::replay_search::run_search;
+use crate::stop::run_until_stopped;
+use crate::{ReplayLimits, RunSpec, get_default_thread_count};
 
 pub(crate) struct RegionSearch<'a> {
     pub spec: &'a RunSpec,
@@ -50,7 +43,10 @@ impl RegionSearch<'_> {
         let compiled = run_until_stopped(stop, move || Compiled::new(lowered, thread_count, &flag));
         let compiled = compiled.map_err(|error| error.to_string())?;
         let problem = compiled.create_problem(DeadlockMode::Off, false, &self.spec.options);
-        let summary = self.run_search(problem, thread_count)?;
+        let summary = run_search(problem, &self.spec.options, self.limits)?.ok_or_else(|| {
+            let state_limit = self.limits.state_limit.unwrap_or(usize::MAX);
+            format!("more than {state_limit} states are reachable from the last state")
+        })?;
         let description = compiled.model.get_description();
         let Some(counterexample) = &summary.counterexample else {
             let rules = description.rules.iter().zip(&summary.rule_counts);
@@ -76,62 +72,6 @@ impl RegionSearch<'_> {
                 ))
             }
         }
-    }
-
-    fn run_search(&self, problem: Problem, thread_count: usize) -> Result<Summary, String> {
-        let state_limit = self
-            .limits
-            .state_limit
-            .map_or(u128::MAX, |limit| limit as u128);
-        let describe_excess =
-            || format!("more than {state_limit} states are reachable from the last state");
-        let directory = self.limits.data_directory.as_ref().and_then(|parent| {
-            (std::fs::create_dir_all(parent)
-                .and_then(|()| tempfile::TempDir::with_prefix_in("replay-", parent)))
-            .ok()
-        });
-        let memory_limit =
-            (self.spec.options.memory_limit).unwrap_or_else(get_default_memory_limit);
-        let resources = Resources {
-            thread_count,
-            memory_limit,
-            memory_lease: Some(
-                MemoryPool::new(memory_limit).create_lease(memory_limit, &Default::default()),
-            ),
-            directory: directory
-                .as_ref()
-                .map(|directory| directory.path().to_owned()),
-            disk_limit: self.spec.options.disk_limit,
-            plan_directory: None,
-            identity: [0; 32],
-        };
-        let node = &Engine::new(problem, resources).map_err(|error| error.to_string())?;
-        let has_excess = || node.get_progress().state_count > state_limit;
-        std::thread::scope(|scope| {
-            let (sender, receiver) = mpsc::channel();
-            let search = move || _ = sender.send(run_alone(node, &[], |_| {}));
-            let thread = std::thread::Builder::new().stack_size(MODEL_STACK_BYTES);
-            (thread.spawn_scoped(scope, search))
-                .map_err(|error| format!("cannot start a thread: {error}"))?;
-            loop {
-                match receiver.recv_timeout(POLL_INTERVAL) {
-                    Ok(Ok(summary)) if summary.counterexample.is_some() => return Ok(summary),
-                    Ok(Ok(summary)) if summary.states.count <= state_limit => {
-                        return Ok(summary);
-                    }
-                    Ok(Err(_)) if self.limits.stop.load(Relaxed) => {
-                        return Err("interrupted".to_owned());
-                    }
-                    Ok(Err(error)) if !has_excess() => return Err(error.to_string()),
-                    Ok(_) => return Err(describe_excess()),
-                    Err(RecvTimeoutError::Disconnected) => {
-                        return Err("the search panicked".to_owned());
-                    }
-                    Err(_) if self.limits.stop.load(Relaxed) || has_excess() => node.abort_epoch(),
-                    Err(_) => {}
-                }
-            }
-        })
     }
 }
 

@@ -11,6 +11,7 @@ use fleetcheck_frontend::{
 
 use crate::language::LoadedModel;
 use crate::region::RegionSearch;
+use crate::replay_search::exclude_violation;
 use crate::settings::Settings;
 use crate::sources::add_sources;
 use crate::{JobError, RunOptions, RunSpec};
@@ -20,7 +21,7 @@ const MAX_INTERPRETED_STATES: usize = 10_000;
 /// The fields of all of those states together, which bounds their memory.
 const MAX_INTERPRETED_FIELDS: usize = 1 << 22;
 
-/// The bounds of the search that decides a "stays possible" property.
+/// The bounds of the searches that a replay leaves to the engine.
 #[derive(Clone, Debug, Default)]
 pub struct ReplayLimits {
     pub state_limit: Option<usize>,
@@ -62,6 +63,7 @@ pub fn replay_schedule(
         checks_liveness: settings.checks_liveness(),
         state_limit: get_interpreter_limit(model).min(limits.state_limit.unwrap_or(usize::MAX)),
         search_region: &|query| search.answer_query(query),
+        exclude_violation: &|| exclude_violation(spec, model.get_outline(), schedule, limits),
     };
     let mut report = loaded.get_oracle().replay_schedule(schedule, &options);
     if limits.stop.load(Relaxed) {

@@ -82,6 +82,7 @@ fn replay_within(text: &str, schedule: &Schedule, state_limit: usize) -> ReplayR
         checks_liveness: false,
         state_limit,
         search_region: &|_| Err("the region is too large".to_owned()),
+        exclude_violation: &|| Err("the model is too large".to_owned()),
     };
     (load_text(text).create_interpreter(&StopFlag::default())).replay_schedule(&schedule, &options)
 }
@@ -115,7 +116,7 @@ fn the_file_format_is_stable() {
         "violation": {"invariant": {"name": "small", "parameters": {"p": "Process_1"}}},
         "start_state": {
             "name": "startstate 1", "checksum": "020d2994",
-            "state_checksum": "496dbb03", "fields_checksum": "f685912f",
+            "state_checksum": "496dbb03", "fields_checksum": "c0e3f446",
         },
         "steps": [{
             "name": "increment", "parameters": {"p": "Process_1"},
@@ -474,6 +475,7 @@ fn a_stop_ends_the_creation_of_a_trace() {
             stop.store(true, std::sync::atomic::Ordering::Relaxed);
             Err("out of memory".to_owned())
         },
+        exclude_violation: &|| Ok(()),
     };
     let schedule = create_schedule(text, Target::Liveness(0), &[0, 0]);
     let report = (load_text(text).create_interpreter(&stop)).replay_schedule(&schedule, &options);

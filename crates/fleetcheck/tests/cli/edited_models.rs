@@ -282,12 +282,14 @@ fn split_is_not_harmless_without_comparable_checksums() {
     });
     sandbox.write_file("schedule.json", schedule.to_string());
     assert_eq!(replay_retries(&sandbox, &edits), "undecided");
-    // The search for substitutes is complete for 2 blocked steps, but not for 5.
+    // Only a check shows that no other rule takes the steps, and it has 9.7 million states.
     assert_eq!(
         replay_retries(&sandbox, &[("retries < 9", "retries < 6")]),
         "not-applicable"
     );
-    assert_eq!(replay_retries(&sandbox, &[RETRY_FIX]), "undecided");
+    assert_eq!(replay_retries(&sandbox, &[RETRY_FIX]), "not-applicable");
+    let output = sandbox.run_command("replay model.m schedule.json --state-limit 100000", 3);
+    assert!(output.stdout.contains("more than 100000 states"));
 }
 
 #[test]
@@ -408,8 +410,7 @@ fn step_that_leaves_an_enabled_rule_is_not_harmless_after_an_edit_of_the_state()
 }
 
 #[test]
-#[should_panic(expected = "gone")]
-fn known_issue_rules_that_exchange_values_are_not_harmless_after_an_edit_of_the_start_state() {
+fn rules_that_exchange_values_are_not_harmless_after_an_edit_of_the_start_state() {
     let [original, edited] = [[0, 2, 1], [1, 1, 2]].map(|[initial, first, second]| {
         format!(
             r#"var a, b: 0..2; startstate "start" a := 0; b := {initial}; end;
@@ -421,4 +422,107 @@ fn known_issue_rules_that_exchange_values_are_not_harmless_after_an_edit_of_the_
         "model.m",
         &[(&original, &edited, "undecided")],
     );
+}
+
+/// `send` and `resend` exchange the values that they write. The search through all firings cannot try
+/// all instances of `write`.
+const EXCHANGE: &str = r#"var a, b: 0..2; is_done: boolean; noise: 0..29999;
+    startstate "start" a := 0; b := 0; is_done := false; noise := 0; end;
+    rule "send" a = 0 ==> a := 2; end; rule "resend" a = 0 ==> a := 1; end;
+    rule "finish" a > 0 ==> is_done := true; end;
+    ruleset k: 0..29999 do rule "write" noise = 0 & k < 2 ==> noise := k; end; end;
+    invariant "few" !(a = 2 & is_done);"#;
+const EXCHANGE_FIX: (&str, &str) = ("a := 2", "a := 1");
+const EXCHANGE_MOVE: (&str, &str) = (
+    r#""resend" a = 0 ==> a := 1"#,
+    r#""resend" a = 0 ==> a := 2"#,
+);
+
+#[test]
+fn exchanged_values_are_not_harmless_after_an_edit_of_any_state() {
+    let sandbox = Sandbox::new(EXCHANGE);
+    sandbox.check_model("--deadlock off --schedule-out schedule.json", 1);
+    for edit in [
+        ("b := 0", "b := 1"),
+        ("is_done := true", "is_done := true; b := 1"),
+        ("noise", "value"),
+    ] {
+        let fixed = (EXCHANGE.replace(edit.0, edit.1)).replace(EXCHANGE_FIX.0, EXCHANGE_FIX.1);
+        let moved = fixed.replace(EXCHANGE_MOVE.0, EXCHANGE_MOVE.1);
+        for (text, expected) in [(fixed, "gone"), (moved, "undecided")] {
+            sandbox.write_file("model.m", text);
+            assert_eq!(replay_schedule(&sandbox, "model.m"), expected, "{edit:?}");
+        }
+    }
+}
+
+#[test]
+fn moved_step_is_not_harmless_after_its_index_is_renamed() {
+    let model = r#"type Side: enum {left, right}; var count: array[Side] of 0..2; noise: 0..1;
+        startstate "start" clear count; noise := 0; end;
+        rule "send" count[left] < 2 ==> count[left] := count[left] + 1; end;
+        rule "resend" false ==> count[left] := 2; end;
+        ruleset k: 0..29999 do rule "write" k = 0 ==> noise := 1; end; end;
+        invariant "few" count[left] < 2;"#;
+    let sandbox = Sandbox::new(model);
+    sandbox.check_model("--deadlock off --schedule-out schedule.json", 1);
+    let fixed = model.replacen("< 2", "< 1", 1).replace("left", "west");
+    let moved = fixed.replace("false", "count[west] = 1");
+    for (text, expected) in [(fixed, "not-applicable"), (moved, "undecided")] {
+        sandbox.write_file("model.m", text);
+        assert_eq!(replay_schedule(&sandbox, "model.m"), expected);
+    }
+}
+
+/// Removes from `schedule.json` what versions before 0.3.0 did not write.
+fn remove_state_checksums(sandbox: &Sandbox) {
+    let remove_from_step = |step: &mut serde_json::Value| {
+        let step = step.as_object_mut().unwrap();
+        step.retain(|key, _| !["state_checksum", "fields_checksum"].contains(&key.as_str()));
+    };
+    let mut schedule: serde_json::Value =
+        serde_json::from_str(&sandbox.read_file("schedule.json")).unwrap();
+    schedule.as_object_mut().unwrap().remove("field_names");
+    remove_from_step(&mut schedule["start_state"]);
+    (schedule["steps"].as_array_mut().unwrap().iter_mut()).for_each(remove_from_step);
+    sandbox.write_file("schedule.json", schedule.to_string());
+}
+
+#[test]
+fn exchanged_values_are_not_harmless_for_any_claim_without_checksums() {
+    const INVARIANT: &str = r#"invariant "few" !(a = 2 & is_done);"#;
+    for (property, options) in [
+        (INVARIANT, "--deadlock off"),
+        (
+            r#"rule "test" is_done ==> assert a < 2 "few"; end;"#,
+            "--deadlock off",
+        ),
+        (r#"liveness "few" a = 1;"#, "--deadlock off"),
+        (r#"liveness "few" a = 2 leadsto a = 1;"#, "--deadlock off"),
+        (
+            r#"rule "toggle" a < 2 ==> b := 1 - b; end; terminal !is_done;"#,
+            "--deadlock stuck",
+        ),
+        (
+            r#"cover "many" a = 2 & is_done;"#,
+            "--deadlock off --witness many",
+        ),
+    ] {
+        let model = (EXCHANGE.replace(INVARIANT, property))
+            .replace("a > 0 ==>", "a > 0 & !is_done ==>")
+            .replace("noise = 0 &", "noise = 0 & !is_done &");
+        let sandbox = Sandbox::new(&model);
+        let exit_code = i32::from(!options.contains("--witness"));
+        sandbox.check_model(
+            &format!("{options} --schedule-out schedule.json"),
+            exit_code,
+        );
+        remove_state_checksums(&sandbox);
+        let fixed = model.replace(EXCHANGE_FIX.0, EXCHANGE_FIX.1);
+        let moved = fixed.replace(EXCHANGE_MOVE.0, EXCHANGE_MOVE.1);
+        for (text, expected) in [(fixed, "gone"), (moved, "undecided")] {
+            sandbox.write_file("model.m", text);
+            assert_eq!(replay_schedule(&sandbox, "model.m"), expected, "{property}");
+        }
+    }
 }

@@ -64,6 +64,9 @@ pub struct ReplayOptions<'a> {
     pub state_limit: usize,
     /// Decides such a property beyond `state_limit`. An error says why it cannot.
     pub search_region: &'a dyn Fn(&RegionQuery) -> Result<RegionAnswer, String>,
+    /// Shows that no path as long as the schedule has the claimed violation, when the interpreter
+    /// cannot try all firings that may take its steps. An error says why it cannot.
+    pub exclude_violation: &'a dyn Fn() -> Result<(), String>,
 }
 
 /// Asks whether `state` leads to the goal of an instance of `Outline::liveness[declaration]`.

@@ -69,6 +69,14 @@ impl StateHasher<'_> {
     fn hash_structure(&self, value: &Value) -> u32 {
         grow_stack(|| match value {
             Value::Record(fields) => self.hash_fields(fields, |it| self.hash_structure(it)),
+            // A key is part of a field's path. Unlike an integer, a name may be changed by an edit.
+            Value::Map(entries) => hash_set(entries.iter().map(|(key, value)| {
+                let key_hash = match key {
+                    Value::Integer(_) => 0,
+                    _ => self.hash_value(key),
+                };
+                hash_sequence([key_hash, self.hash_structure(value)])
+            })),
             _ => hash_set(
                 list_children(value)
                     .iter()

@@ -11,10 +11,10 @@ use super::{ReplayOptions, check_claim};
 use crate::catalog::Catalogs;
 use crate::{Claim, Effect, Firing, Interpreter, Reference, Schedule};
 
-/// The rule evaluations of a search that must be complete. An outcome must not depend on the clock.
-const REQUIRED_SEARCH_BUDGET: usize = 2_000_000;
-/// The same for a search whose only purpose is to find steps that were both moved and edited.
-const OPTIONAL_SEARCH_BUDGET: usize = 20_000;
+/// The rule evaluations of the search that checksums restrict. An outcome must not depend on the clock.
+const RESTRICTED_SEARCH_BUDGET: usize = 2_000_000;
+/// The same for the search through all firings.
+const UNRESTRICTED_SEARCH_BUDGET: usize = 20_000;
 /// The rule evaluations that a step counts as, since it evaluates every property.
 const STEP_COST: usize = 10;
 /// The same for deciding a "stays possible" property.
@@ -44,81 +44,60 @@ pub(super) fn find_moved_steps<I: Interpreter>(
         schedule,
         options,
         remaining_budget: 0,
-        blocks_changed_steps: false,
+        has_same_fields: false,
+        substitute_indexes: Vec::new(),
     };
-    let (state_count, reference_count) = (search.walk.path.states.len(), search.references.len());
-    let has_checksum = |filter, index: usize| {
-        (search.walk.path.states.get(index))
-            .is_some_and(|state| search.compare_checksum(filter, index, state) == Some(true))
-    };
-    let has_same_fields = has_checksum(Filter::SameFields, 0);
-    let divergence_index =
-        (0..reference_count).find(|&index| !has_checksum(Filter::SameState, index));
-    let blocked_index = (state_count < reference_count).then_some(state_count);
-    // The first step that applies but changes other fields, if the recorded states were left before it.
-    let changed_index = (1..reference_count)
-        .find(|&index| search.changes_other_fields(index))
-        .filter(|&index| divergence_index.is_some_and(|it| it < index));
-    let changed_filter = match has_same_fields {
-        true => Filter::SameFields,
-        false => Filter::None,
-    };
-    // Each search truncates the path at its index, so the indexes must not increase.
-    let searches = [
-        (
-            Filter::SameFields,
-            blocked_index.filter(|_| has_same_fields),
-            divergence_index != blocked_index,
+    let state_count = search.walk.path.states.len();
+    let first_index = (0..search.references.len()).find(|&index| {
+        let state = search.walk.path.states.get(index);
+        state.is_none_or(|state| !search.has_recorded_state(index, state))
+    })?;
+    search.has_same_fields = (search.walk.path.states.first())
+        .is_some_and(|state| search.has_recorded_fields(0, state) == Some(true));
+    // Checksums define which firings are a step. Without them, any firing may be.
+    let (result, cause) = match schedule.start_state.state_checksum {
+        Some(_) => (
+            search.find_violating_variant(Filter::Checksums, first_index),
+            "",
         ),
-        (Filter::None, blocked_index, !has_same_fields),
-        (changed_filter, changed_index, true),
-        (
-            Filter::SameState,
-            divergence_index.filter(|_| has_same_fields),
-            true,
+        None => (
+            search.find_violating_variant(Filter::None, first_index),
+            "the schedule has no checksums of its states, ",
         ),
-    ];
-    searches
-        .into_iter()
-        .find_map(|(filter, index, is_required)| {
-            let index = index?;
-            search.blocks_changed_steps = Some(index) == changed_index;
-            search.remaining_budget = STEP_COST * reference_count
-                + match is_required {
-                    true => REQUIRED_SEARCH_BUDGET,
-                    false => OPTIONAL_SEARCH_BUDGET,
-                };
-            let cause = match search.find_violating_variant(filter, index) {
-                Ok(true) => {
-                    let rule = search.walk.path.steps[index].declaration;
-                    let name = &catalogs.get_step_catalog(index).declarations[rule].name;
-                    format!("the violation occurs if {name:?} takes its place")
-                }
-                Err(limit) if is_required && filter == Filter::None => format!(
-                    "it may have moved into another rule: the schedule has no checksums of this \
-                 model's variables, and {limit}"
-                ),
-                Err(limit) if is_required => {
-                    format!("it may have moved into another rule: {limit}")
-                }
-                _ => return None,
-            };
-            Some(match Some(index) == blocked_index {
-                true => format!("step {index} no longer applies, but {cause}"),
-                false => format!("step {index} now leads to another state, but {cause}"),
-            })
-        })
+    };
+    let has_variant = match result {
+        Ok(false) if schedule.start_state.state_checksum.is_some() => {
+            // A step may have been both moved and edited.
+            search.find_violating_variant(Filter::None, first_index) == Ok(true)
+        }
+        Ok(has_variant) => has_variant,
+        Err(limit) => {
+            let reason = (options.exclude_violation)().err()?;
+            return Some(format!(
+                "a step may have moved into another rule: {cause}{limit}, and {reason}"
+            ));
+        }
+    };
+    has_variant.then(|| {
+        let index = *(search.substitute_indexes.first()).unwrap_or(&first_index);
+        let rule = search.walk.path.steps[index].declaration;
+        let name = &catalogs.get_step_catalog(index).declarations[rule].name;
+        let change = match index == state_count {
+            true => "no longer applies",
+            false => "may now lead to another state",
+        };
+        format!("step {index} {change}, but the violation occurs if {name:?} takes its place")
+    })
 }
 
-/// Selects the firings that may substitute for a step.
+/// Selects the firings that may substitute for a step which does not lead to its recorded state.
 #[derive(Clone, Copy, PartialEq)]
 enum Filter {
-    /// Any firing of another rule, for a blocked step.
+    /// Any firing.
     None,
-    /// Of those, the ones that match [`Reference::fields_checksum`].
-    SameFields,
-    /// Any firing that matches [`Reference::state_checksum`], for every step.
-    SameState,
+    /// Those that match [`Reference::state_checksum`] or [`Reference::fields_checksum`]. Any firing,
+    /// if the fields may have been renamed.
+    Checksums,
 }
 
 /// A depth-first search through the variants of a schedule, in which substitutes take some steps.
@@ -134,42 +113,37 @@ struct VariantSearch<'a, 'w, I: Interpreter> {
     declarations: Vec<usize>,
     /// In rule evaluations.
     remaining_budget: usize,
-    /// Whether a step that changes other fields than the recorded ones counts as blocked. Its own rule may
-    /// then substitute for it.
-    blocks_changed_steps: bool,
+    /// Whether the start state has the recorded fields.
+    has_same_fields: bool,
+    /// The path indexes of the substitutes in the current variant, in ascending order.
+    substitute_indexes: Vec<usize>,
 }
 
 impl<I: Interpreter> VariantSearch<'_, '_, I> {
     /// Returns whether a variant has the claimed violation, and leaves its path in `self.walk`. The
-    /// error says why the search is incomplete. `first_index` is the path index of the first substitute.
+    /// error says why the search is incomplete. All variants share the path before `first_index`.
     fn find_violating_variant(
         &mut self,
         filter: Filter,
         first_index: usize,
     ) -> Result<bool, String> {
+        let budget = match filter {
+            Filter::None => UNRESTRICTED_SEARCH_BUDGET,
+            Filter::Checksums => RESTRICTED_SEARCH_BUDGET,
+        };
+        self.remaining_budget = budget + STEP_COST * self.references.len();
         // The verdict on a lasso depends on its whole path, so only equal paths can be merged.
         let max_visited_count = match self.schedule.violation {
-            _ if filter == Filter::SameState => self
-                .options
-                .state_limit
-                .saturating_add(self.references.len()),
             Claim::Lasso { .. } => 0,
-            _ => self.options.state_limit,
+            _ => (self.options.state_limit).saturating_add(self.references.len()),
         };
         self.walk.last_index = Some(self.schedule.steps.len());
         self.truncate_path(first_index);
-        let (mut pending, mut visited) = (self.list_substitutes(filter), HashSet::new());
-        let mut limit = None;
-        while let Some((index, rule, firing)) = pending.pop() {
-            if self.remaining_budget == 0 {
-                return Err(format!(
-                    "trying all rules takes more than {REQUIRED_SEARCH_BUDGET} evaluations"
-                ));
-            }
-            self.consume_budget(STEP_COST);
-            self.truncate_path(index);
-            let mut result = self.walk.apply_firing(rule, firing);
-            while result.is_ok() {
+        self.substitute_indexes.clear();
+        let (mut pending, mut visited, mut limit) = (Vec::new(), HashSet::new(), None);
+        let mut result = self.run_own_step(filter, &mut pending);
+        loop {
+            while result.is_ok() && self.remaining_budget > 0 {
                 let index = self.walk.path.get_length();
                 let key = (index, self.walk.path.states[index].clone());
                 if visited.contains(&key) {
@@ -178,40 +152,53 @@ impl<I: Interpreter> VariantSearch<'_, '_, I> {
                 if visited.len() < max_visited_count {
                     visited.insert(key);
                 }
-                let Some(step) = self.schedule.steps.get(index) else {
+                if index == self.schedule.steps.len() {
                     result = self.check_ending();
                     break;
-                };
-                if filter != Filter::SameState {
-                    self.consume_budget(STEP_COST);
-                    result = self.walk.run_step(step);
-                    if result.is_ok()
-                        && self.blocks_changed_steps
-                        && self.changes_other_fields(index + 1)
-                    {
-                        self.truncate_path(index + 1);
-                    }
                 }
-                // The step was not run or is blocked, or its rule no longer has its parameters or its choice.
-                if self.walk.path.get_length() == index {
-                    pending.extend(self.list_substitutes(filter));
-                    result = Ok(());
-                    break;
-                }
+                result = self.run_own_step(filter, &mut pending);
             }
             match result {
                 Err(Halt::Reproduced(_)) => return Ok(true),
                 Err(Halt::Undecided(reason)) => limit = limit.or(Some(reason)),
                 _ => {}
             }
+            if self.remaining_budget == 0 {
+                return Err(format!(
+                    "trying all rules takes more than {budget} evaluations"
+                ));
+            }
+            let Some((index, rule, firing)) = pending.pop() else {
+                return limit.map_or(Ok(false), Err);
+            };
+            self.truncate_path(index);
+            self.substitute_indexes.retain(|&other| other < index);
+            self.substitute_indexes.push(index);
+            result = self.walk.apply_firing(rule, firing);
         }
-        limit.map_or(Ok(false), Err)
     }
 
-    fn changes_other_fields(&self, path_index: usize) -> bool {
-        let state = self.walk.path.states.get(path_index);
-        state.and_then(|it| self.compare_checksum(Filter::SameFields, path_index, it))
-            == Some(false)
+    /// Runs the next step by its own rule. Unless that leads to the recorded state, adds the
+    /// substitutes of the step to `pending`.
+    fn run_own_step(
+        &mut self,
+        filter: Filter,
+        pending: &mut Vec<Substitute<I::State>>,
+    ) -> Result<(), Halt> {
+        let index = self.walk.path.states.len();
+        self.consume_budget(STEP_COST);
+        let result = self.walk.run_step(self.references[index]);
+        let state = self.walk.path.states.get(index);
+        if !state.is_some_and(|state| self.has_recorded_state(index, state)) {
+            pending.extend(self.list_substitutes(filter, index));
+        }
+        match result {
+            // The rule no longer has the parameters or the choice of the step.
+            Err(Halt::Undecided(reason)) if self.walk.path.steps.len() == index => {
+                Err(Halt::Blocked(reason))
+            }
+            result => result,
+        }
     }
 
     fn truncate_path(&mut self, state_count: usize) {
@@ -251,12 +238,9 @@ impl<I: Interpreter> VariantSearch<'_, '_, I> {
         let create_reference = |index: usize| {
             let step = &self.walk.path.steps[index + 1];
             let texts = step.arguments.iter().map(|it| it.format_text(notation));
-            match step.declaration == self.declarations[index + 1] {
-                true => self.schedule.steps[index].clone(),
-                false => self
-                    .catalogs
-                    .rules
-                    .create_reference(step.declaration, texts),
+            match self.substitute_indexes.contains(&(index + 1)) {
+                true => (self.catalogs.rules).create_reference(step.declaration, texts),
+                false => self.schedule.steps[index].clone(),
             }
         };
         let steps = (loop_start..length).map(create_reference).collect_vec();
@@ -265,43 +249,48 @@ impl<I: Interpreter> VariantSearch<'_, '_, I> {
         Ok(loop_start)
     }
 
-    /// Returns whether `state`, at `path_index` of the path, has the checksum that `filter` names, or
-    /// `None` if the schedule has no such checksum.
-    fn compare_checksum(
-        &self,
-        filter: Filter,
-        path_index: usize,
-        state: &I::State,
-    ) -> Option<bool> {
-        let reference = self.references[path_index];
-        let create_record = |state| create_state_record(self.walk.interpreter, state);
-        match filter {
-            Filter::None => None,
-            Filter::SameFields => reference.fields_checksum.as_ref().map(|expected| {
-                let previous = self.walk.path.states[..path_index]
-                    .last()
-                    .map(create_record);
-                *expected
-                    == (self.hasher)
-                        .compute_fields_checksum(previous.as_ref(), &create_record(state))
-            }),
-            Filter::SameState => (reference.state_checksum.as_ref()).map(|expected| {
-                *expected == self.hasher.compute_state_checksum(&create_record(state))
-            }),
-        }
+    /// Whether `state` matches [`Reference::state_checksum`] at `path_index`.
+    fn has_recorded_state(&self, path_index: usize, state: &I::State) -> bool {
+        (self.references[path_index].state_checksum.as_ref()).is_some_and(|expected| {
+            let record = create_state_record(self.walk.interpreter, state);
+            *expected == self.hasher.compute_state_checksum(&record)
+        })
     }
 
-    /// Lists the firings that may take the next step, each with the path index of that step and its
-    /// declaration. Those of the declarations nearest to the step's own come last.
-    fn list_substitutes(&mut self, filter: Filter) -> Vec<Substitute<I::State>> {
+    /// Returns whether a step to `state` at `path_index` matches [`Reference::fields_checksum`], or
+    /// `None` if the schedule has no such checksum.
+    fn has_recorded_fields(&self, path_index: usize, state: &I::State) -> Option<bool> {
+        let expected = self.references[path_index].fields_checksum.as_ref()?;
+        let create_record = |state| create_state_record(self.walk.interpreter, state);
+        let previous = self.walk.path.states[..path_index]
+            .last()
+            .map(create_record);
+        let actual =
+            (self.hasher).compute_fields_checksum(previous.as_ref(), &create_record(state));
+        Some(*expected == actual)
+    }
+
+    /// Lists the firings that may take the step at `path_index`, other than the one that the path has
+    /// there. Those of the declarations nearest to the step's own come last.
+    fn list_substitutes(&mut self, filter: Filter, path_index: usize) -> Vec<Substitute<I::State>> {
         let (interpreter, path) = (self.walk.interpreter, &self.walk.path);
-        let (path_index, state) = (path.states.len(), path.states.last());
+        let (state, own_successor) = (
+            path.states[..path_index].last(),
+            path.states.get(path_index),
+        );
+        // A step that still changes its recorded fields changes none that was renamed.
+        let is_restricted = filter == Filter::Checksums
+            && (self.has_same_fields
+                || own_successor
+                    .is_some_and(|it| self.has_recorded_fields(path_index, it) == Some(true)));
+        let is_own_step = |rule: usize, firing: &Firing<I::State>| {
+            (path.steps.get(path_index))
+                .is_some_and(|own| own.declaration == rule && own.arguments == firing.arguments)
+                && firing.get_successor() == own_successor
+        };
         let catalog = self.catalogs.get_step_catalog(path_index);
         let (own_rule, mut evaluation_count) = (self.declarations[path_index], 0);
         let substitutes = (0..catalog.declarations.len())
-            .filter(|rule| {
-                filter == Filter::SameState || self.blocks_changed_steps || *rule != own_rule
-            })
             .sorted_by_key(|rule| rule.abs_diff(own_rule))
             .rev()
             .flat_map(|rule| {
@@ -309,16 +298,24 @@ impl<I: Interpreter> VariantSearch<'_, '_, I> {
                 evaluation_count += firings.len();
                 firings.into_iter().map(move |it| (path_index, rule, it))
             })
-            .filter(|(.., firing)| match firing.get_successor() {
+            .filter(|(_, rule, firing)| match firing.get_successor() {
+                Some(_) if is_own_step(*rule, firing) => false,
                 Some(successor) => {
-                    self.compare_checksum(filter, path_index, successor) != Some(false)
+                    !is_restricted
+                        || self.has_recorded_fields(path_index, successor) != Some(false)
+                        || self.has_recorded_state(path_index, successor)
                 }
                 None => matches!(firing.effect, Effect::Failed(_)),
             })
             .collect_vec();
-        self.consume_budget(evaluation_count);
+        // The schedule's own path may have any length.
+        if !self.substitute_indexes.is_empty() {
+            self.consume_budget(evaluation_count);
+        }
+        self.consume_budget(STEP_COST * substitutes.len());
         substitutes
     }
 }
 
+/// The path index of a step, and the declaration and the firing that take it.
 type Substitute<State> = (usize, usize, Firing<State>);

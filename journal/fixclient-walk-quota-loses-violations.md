@@ -9,3 +9,4 @@
   `the_deadline_of_a_search_*`.
 - **Cost:** The second half of the case, a finished search under an unsound `VIEW`, is "verified". The previous release
   gave that or a violation, depending on its speed.
+- **Later:** [A fixed sequence of bounded walks](known-hidden-violation-ends-verified.md) replaced this fix.

@@ -6,3 +6,4 @@
 - **Fix:** Near a limit, the pool stops those walks first if over a quarter of the memory is uncharged.
 - **Test:** `view_walks::walks_that_exhaust_the_memory_do_not_end_the_search`.
 - **Cost:** The rest of that search has no walks.
+- **Later:** [A fixed sequence of bounded walks](known-hidden-violation-ends-verified.md) replaced this fix.

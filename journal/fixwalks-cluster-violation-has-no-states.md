@@ -8,5 +8,4 @@
   announced, and is the verdict only of a search that does not finish. A verified search names it in a warning.
 - **Test:** In `view_walks`: `the_run_of_a_cancelled_search_*`, `the_deadline_of_a_search_*`, `a_finished_search_*` and `a_logged_provisional_*`.
 - **Cost:** The walks take up to 5% of such a search.
-- **Still open:** A provisional violation is not announced (`known_issue_a_violation_under_a_view_is_announced`). An announcement
-  binds the verdict, so "verified" would have to wait for the same walks. [That attempt failed](known-pause-changes-view-verdict.md).
+- **Later:** [A fixed sequence of bounded walks](known-hidden-violation-ends-verified.md) replaced this fix.

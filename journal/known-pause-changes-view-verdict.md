@@ -12,3 +12,4 @@
 - **Test:** `view_walks`.
 - **Cost:** A finished check is "verified" if an unsound declaration hides its violation, as in TLC. Under a `VIEW` or an unproved
   `SYMMETRY`, nothing is announced during the search.
+- **Later:** [A fixed sequence of bounded walks](known-hidden-violation-ends-verified.md) replaced this fix.

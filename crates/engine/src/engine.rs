@@ -94,6 +94,11 @@ impl Engine {
         self.progress.lock().is_handed_over && !self.is_stealing.load(Relaxed)
     }
 
+    /// Returns the number of states in the closed levels.
+    pub fn count_closed_states(&self) -> u128 {
+        self.progress.lock().state_count
+    }
+
     /// Returns the coverage of the closed levels, if it is known. Waits for a running round.
     pub fn describe_coverage(&self) -> Option<crate::Coverage> {
         self.driver.lock().describe_coverage()

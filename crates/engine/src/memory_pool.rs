@@ -73,8 +73,6 @@ pub struct MemoryLease {
     search_stop: Mutex<Weak<StopSignal>>,
     /// The stop flag of work that only speeds the run up.
     optional_stop: Mutex<Weak<AtomicBool>>,
-    /// The stop flag of random walks whose evaluations may need any amount of memory.
-    walk_stop: Mutex<Weak<AtomicBool>>,
     /// When the run was stopped, and the limit that it reached.
     exhaustion: OnceLock<(Instant, u64)>,
 }
@@ -211,17 +209,6 @@ impl MemoryPool {
                 is_cancelling = true;
             }
         }
-        if is_above(&usages, RELEASE_PERCENT) && process.get_uncharged_bytes() > process.bytes / 4 {
-            let stops = leases
-                .iter()
-                .map(|lease| std::mem::take(&mut *lease.walk_stop.lock()));
-            let stops = Vec::from_iter(stops.filter_map(|stop| stop.upgrade()));
-            if !stops.is_empty() {
-                stops.iter().for_each(|stop| stop.store(true, Relaxed));
-                // `announced_bytes` may be those of a walk, which no longer allocates them.
-                return Some(MEASUREMENT_INTERVALS.0);
-            }
-        }
         let within_limits_at = &mut *self.within_limits_at.lock();
         if !is_above(&usages, 100) {
             *within_limits_at = Instant::now();
@@ -311,7 +298,6 @@ impl MemoryLease {
             job_stop: Arc::default(),
             search_stop: Mutex::default(),
             optional_stop: Mutex::default(),
-            walk_stop: Mutex::default(),
             exhaustion: OnceLock::new(),
         }
     }
@@ -351,11 +337,6 @@ impl MemoryLease {
     /// Makes the pool set `stop` before the uncharged memory of its work can end the run.
     pub(crate) fn attach_optional_work(&self, stop: &Arc<AtomicBool>) {
         *self.optional_stop.lock() = Arc::downgrade(stop);
-    }
-
-    /// Makes the pool set `stop` once the process nears a limit and over a quarter of it is uncharged.
-    pub fn attach_walks(&self, stop: &Arc<AtomicBool>) {
-        *self.walk_stop.lock() = Arc::downgrade(stop);
     }
 
     /// Allows huge pages in the process until the run ends, unless its limit is small.

@@ -63,6 +63,11 @@ pub trait SourceModel: Send + Sync {
         false
     }
 
+    /// Whether a search identifies states that agree in a part of their values.
+    fn has_view(&self) -> bool {
+        false
+    }
+
     /// Whether the states that a search identifies are known to have equivalent steps and properties,
     /// apart from failures of their evaluation.
     fn has_sound_equivalence(&self) -> bool {

@@ -1,4 +1,10 @@
 //! Random walks beside a search, which announce a violation that the search may never reach.
+//!
+//! Every violation that they find is a verdict, and that of a finished search must not depend on time
+//! or memory. So *timed* walks, which get a share of the time, run only if the search cannot miss their
+//! violation. If a `VIEW` or `SYMMETRY` may hide one, the search has [*required*](required) walks.
+
+mod required;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -10,8 +16,9 @@ use fleetcheck_simulation::{
     DEFAULT_MAX_DEPTH, Finding, WalkContext, WalkOptions, WalkProblem, WalkStatistics, Walker,
 };
 
+use self::required::RequiredWalks;
 use crate::job::create_job;
-use crate::{Job, JobError, MODEL_STACK_BYTES, RunResult};
+use crate::{Adjustments, Job, JobError, MODEL_STACK_BYTES, RunResult, Violation};
 
 /// A check that ends sooner takes no walks.
 const START_DELAY: Duration = Duration::from_secs(2);
@@ -26,7 +33,41 @@ const MEMORY_DIVISOR: u64 = 16;
 const MAX_WALK_WORDS: usize = 1 << 20;
 
 /// The walks end when this is dropped.
-pub(crate) struct BackgroundWalks(Arc<Shared>);
+pub(crate) struct BackgroundWalks(Arc<Shared>, Option<Arc<RequiredWalks>>);
+
+/// The violation that any walks of a run have found first.
+#[derive(Default)]
+struct Announcement {
+    first: OnceLock<WalkProgress>,
+    /// Replaces an announcement that was made during its shrinking.
+    shrunk: OnceLock<WalkProgress>,
+}
+
+impl Announcement {
+    /// Shrinks and replays the `finding` of walks of `job`, and announces its violation if that
+    /// `is_accepted`. Returns the adjustments of a wider layout if it needs one.
+    fn announce_finding(
+        &self,
+        job: &Job,
+        problem: &Arc<WalkProblem>,
+        (statistics, finding): (WalkStatistics, Finding),
+        is_accepted: impl Fn(&Violation) -> bool,
+    ) -> Result<Option<Adjustments>, JobError> {
+        let convert_result = |result: RunResult| {
+            (result.violation.as_ref().is_some_and(&is_accepted))
+                .then(|| result.into_walk_progress())
+        };
+        let announce = &|result| _ = convert_result(result).map(|it| self.first.set(it));
+        let mut result =
+            job.finish_and_announce_walks(problem, &statistics, Some(finding), Some(announce))?;
+        let adjustments = result.restart.take();
+        if let Some(progress) = convert_result(result) {
+            _ = self.shrunk.set(progress.clone());
+            _ = self.first.set(progress);
+        }
+        Ok(adjustments)
+    }
+}
 
 struct Shared {
     job: Job,
@@ -39,15 +80,15 @@ struct Shared {
     has_peers: AtomicBool,
     is_member_idle: AtomicBool,
     spent_micros: AtomicU64,
-    announcement: OnceLock<WalkProgress>,
-    /// Replaces an announcement that was made during its shrinking.
-    shrunk_announcement: OnceLock<WalkProgress>,
+    announcement: Arc<Announcement>,
 }
 
 impl BackgroundWalks {
     pub fn start(job: &Job, resources: &Resources) -> Self {
-        let stop = StopFlag::default();
-        let walks = Self(Arc::new(Shared {
+        let (stop, announcement) = (StopFlag::default(), Arc::default());
+        let required_walks =
+            needs_required_walks(job).then(|| RequiredWalks::start(job, &announcement));
+        let shared = Arc::new(Shared {
             job: Job {
                 stop: stop.clone(),
                 ..job.clone()
@@ -60,19 +101,13 @@ impl BackgroundWalks {
             has_peers: AtomicBool::new(false),
             is_member_idle: AtomicBool::new(false),
             spent_micros: AtomicU64::new(0),
-            announcement: OnceLock::new(),
-            shrunk_announcement: OnceLock::new(),
-        }));
+            announcement,
+        });
+        let walks = Self(shared, required_walks);
         let earlier = job.spec.adjustments.announcement.as_deref();
         if let Some(result) = earlier.and_then(|json| serde_json::from_str(json).ok()) {
             walks.adopt_announcement(RunResult::into_walk_progress(result));
-        } else if can_take_walks(job) && resources.memory_limit >= MIN_MEMORY_LIMIT {
-            // They reach values that the search never does.
-            if let Some(lease) = &resources.memory_lease
-                && merges_states(job)
-            {
-                lease.attach_walks(&walks.0.stop);
-            }
+        } else if can_take_timed_walks(job) && resources.memory_limit >= MIN_MEMORY_LIMIT {
             let shared = Arc::downgrade(&walks.0);
             // The search does not need the walks, so it also runs if no thread can start.
             _ = create_thread_builder().spawn(move || run_after_delay(&shared));
@@ -90,19 +125,49 @@ impl BackgroundWalks {
         self.0.is_member_idle.store(is_idle, Relaxed);
     }
 
+    /// Records that the closed levels of the search hold `state_count` states.
+    pub fn record_progress(&self, state_count: u128) {
+        // Member 0 creates the result.
+        if let (Some(walks), 0) = (&self.1, self.0.member.load(Relaxed)) {
+            walks.raise_quota(state_count);
+        }
+    }
+
+    /// Waits for the required walks of a search that has ended at `state_count` states without a violation.
+    pub fn complete_required_walks(
+        &self,
+        state_count: u128,
+        stop: &StopFlag,
+    ) -> Result<(), JobError> {
+        match self
+            .1
+            .as_ref()
+            .map(|it| it.complete_walks(state_count, stop))
+        {
+            Some(Err(error)) if self.get_announcement().is_none() => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     pub fn get_announcement(&self) -> Option<&WalkProgress> {
-        (self.0.shrunk_announcement.get()).or(self.0.announcement.get())
+        let announcement = &self.0.announcement;
+        announcement.shrunk.get().or(announcement.first.get())
     }
 
     /// Keeps the first announcement of any member, and ends the walks unless they have made it.
     pub fn adopt_announcement(&self, announcement: WalkProgress) {
-        if self.0.announcement.set(announcement).is_ok() {
+        if self.0.announcement.first.set(announcement).is_ok() {
             self.stop_walks();
         }
     }
 
-    pub fn stop_walks(&self) {
+    pub fn stop_timed_walks(&self) {
         self.0.stop.store(true, Relaxed);
+    }
+
+    fn stop_walks(&self) {
+        self.stop_timed_walks();
+        self.1.as_ref().inspect(|walks| walks.stop_walks());
     }
 }
 
@@ -121,6 +186,30 @@ fn can_take_walks(job: &Job) -> bool {
 fn merges_states(job: &Job) -> bool {
     let description = job.compiled.model.get_description();
     description.key_word_count.is_some() || job.compiled.encoding.is_symmetric()
+}
+
+/// Whether the run can end as verified although a reachable state has a violation. Even under a proved
+/// symmetry, an evaluation that fails in one state of an orbit need not fail in the one that the search keeps.
+fn can_hide_violation(job: &Job) -> bool {
+    // The search for liveness then repeats this one without symmetry.
+    let is_repeated = job.settings.defers_liveness && !job.model.get_source().has_view();
+    merges_states(job) && !is_repeated
+}
+
+fn needs_required_walks(job: &Job) -> bool {
+    can_take_walks(job) && can_hide_violation(job)
+}
+
+fn can_take_timed_walks(job: &Job) -> bool {
+    can_take_walks(job)
+        && (!can_hide_violation(job) || job.model.get_source().has_sound_equivalence())
+}
+
+/// Returns the depth limit of walks beside the search of `job` that may hold `max_word_count` words.
+fn compute_max_depth(job: &Job, max_word_count: usize) -> u32 {
+    let word_count = job.compiled.model.get_description().word_count;
+    (job.spec.options.max_depth.unwrap_or(u32::MAX))
+        .min(DEFAULT_MAX_DEPTH.min((max_word_count / word_count) as u32))
 }
 
 fn create_thread_builder() -> std::thread::Builder {
@@ -145,12 +234,9 @@ impl Shared {
         {
             tracing::warn!(%error, "cannot lower the priority of the random walks");
         }
-        let description = self.job.compiled.model.get_description();
-        let max_depth = (self.job.spec.options.max_depth.unwrap_or(u32::MAX))
-            .min(DEFAULT_MAX_DEPTH.min((MAX_WALK_WORDS / description.word_count) as u32));
         let options = WalkOptions {
             seed: self.member.load(Relaxed),
-            max_depth,
+            max_depth: compute_max_depth(&self.job, MAX_WALK_WORDS),
             ..WalkOptions::default()
         };
         let mut spec = self.job.spec.create_simulation(options);
@@ -163,29 +249,16 @@ impl Shared {
         };
         loop {
             let problem = job.create_walk_problem(options);
-            let (statistics, finding) = self.run_threads(&problem)?;
-            // An evaluation that fails in one state of an orbit need not fail in the one that the search keeps.
-            let is_provisional = merges_states(&self.job)
-                && (!self.job.model.get_source().has_sound_equivalence()
-                    || job.compiled.find_failure(&finding.counterexample).is_some());
-            let create_progress = |mut result: RunResult| {
-                (result.simulation.iter_mut()).for_each(|it| it.is_provisional = is_provisional);
-                result.into_walk_progress()
+            // The search may miss a failure, so only required walks report one.
+            let is_reported = |finding: &Finding| {
+                !can_hide_violation(&self.job)
+                    || (job.compiled.find_failure(&finding.counterexample))
+                        .is_none_or(|failure| problem.overflows.contains(&failure))
             };
-            let announce = &|result| _ = self.announcement.set(create_progress(result));
-            let result = job.finish_and_announce_walks(
-                &problem,
-                &statistics,
-                Some(finding),
-                Some(announce),
-            )?;
-            let Some(adjustments) = result.restart else {
-                if result.violation.is_some() {
-                    _ = self
-                        .shrunk_announcement
-                        .set(create_progress(result.clone()));
-                    announce(result);
-                }
+            let found = self.run_threads(&problem, &is_reported)?;
+            let Some(adjustments) =
+                (self.announcement).announce_finding(&job, &problem, found, |_| true)?
+            else {
                 return Ok(());
             };
             job = compile(spec.replace_adjustments(adjustments))?;
@@ -210,10 +283,11 @@ impl Shared {
         }
     }
 
-    /// Returns the first finding of any thread, and the walks of its batch.
+    /// Returns the first finding of any thread that `is_reported`, and the walks of its batch.
     fn run_threads(
         &self,
         problem: &Arc<WalkProblem>,
+        is_reported: &(dyn Fn(&Finding) -> bool + Sync),
     ) -> Result<(WalkStatistics, Finding), JobError> {
         let busy_count = (TIME_SHARE * self.thread_count as f64).ceil() as usize;
         let memory_limit = self.memory_limit / MEMORY_DIVISOR;
@@ -229,7 +303,9 @@ impl Shared {
                 }
                 let walker = walker.get_or_insert_with(|| Walker::new(problem, context));
                 let run_slice = || walker.find_violation(next_batch, Instant::now() + SLICE);
-                if let Ok(Ok(Some(found))) = self.run_within_share(run_slice) {
+                if let Ok(Ok(Some(found))) = self.run_within_share(run_slice)
+                    && is_reported(&found.1)
+                {
                     _ = outcome.set(found);
                 }
             }

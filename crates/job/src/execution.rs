@@ -94,8 +94,12 @@ impl Execution {
                 );
             }
         };
-        walks.stop_walks();
+        walks.stop_timed_walks();
+        let state_count = summary.states.count;
         let mut result = self.job.finish(summary)?;
+        if result.violation.is_none() {
+            walks.complete_required_walks(state_count, &self.job.stop)?;
+        }
         let announcement = walks.get_announcement().map(|it| &it.result);
         if let Some(adjustments) = &mut result.restart {
             adjustments.announcement = announcement.cloned();
@@ -212,6 +216,7 @@ impl Participant for Execution {
         }
         if let Method::Search(engine, walks) = &self.method {
             walks.set_idle(engine.is_idle());
+            walks.record_progress(engine.count_closed_states());
         }
         Ok(advance)
     }

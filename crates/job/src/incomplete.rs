@@ -88,8 +88,7 @@ impl RunResult {
             (_, Some(announcement)) => (Some(announcement), true),
             (walks, None) => (walks.map(|walks| &walks.result), false),
         };
-        result.has_unconfirmed_violation |=
-            has_violation && !json.is_some_and(|it| crate::is_provisional_violation(it));
+        result.has_unconfirmed_violation |= has_violation;
         result.adopt_walks(json.filter(|_| has_ended || !has_violation))
     }
 }

@@ -45,7 +45,7 @@ pub use job::{Job, prepare, prepare_until, validate_spec, validate_until};
 pub use replay::{ReplayLimits, replay_schedule, validate_log};
 pub use resources::*;
 pub use result::*;
-pub use simulation::{SimulationSummary, is_provisional_violation};
+pub use simulation::SimulationSummary;
 pub use spec::*;
 
 /// The version of the serialized forms of [`RunSpec`] and [`RunResult`].

@@ -24,8 +24,8 @@ const SHRINKING_MEMORY_BYTES: u64 = 128 << 20;
 /// If shrinking takes longer, the shortest schedule so far is confirmed and announced.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(250);
 
-const HIDDEN_VIOLATION_PREFIX: &str =
-    "the VIEW or SYMMETRY hides a violation, which `simulate` can show";
+const HIDDEN_VIOLATION_WARNING: &str =
+    "the VIEW or SYMMETRY hides a violation from the search; random walks have found it";
 
 /// The walks behind a result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,20 +42,6 @@ pub struct SimulationSummary {
     pub max_depth: u32,
     /// The steps of the violation before its schedule was shrunk.
     pub unshrunk_length: Option<usize>,
-    /// The walks ignored a `VIEW` or `SYMMETRY` that may hide their violation from the search. So it is
-    /// not announced, and is the verdict only if the search does not finish.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_provisional: bool,
-}
-
-/// Returns [`SimulationSummary::is_provisional`] of `result_json`, which is a [`WalkProgress::result`].
-pub fn is_provisional_violation(result_json: &str) -> bool {
-    #[derive(Deserialize)]
-    struct SimulationField {
-        simulation: SimulationSummary,
-    }
-
-    serde_json::from_str(result_json).is_ok_and(|it: SimulationField| it.simulation.is_provisional)
 }
 
 impl Job {
@@ -123,7 +109,6 @@ impl Job {
             mean_depth: statistics.total_depth as f64 / statistics.walk_count.max(1) as f64,
             max_depth: statistics.max_depth,
             unshrunk_length: None,
-            is_provisional: false,
         });
         result
     }
@@ -223,11 +208,11 @@ impl Job {
 }
 
 impl RunResult {
-    /// Returns the warning about a provisional violation that the finished search did not find.
+    /// Returns the warning about a violation of walks that the finished search did not find.
     pub fn get_hidden_violation_warning(&self) -> Option<&String> {
         self.warnings
             .iter()
-            .find(|it| it.starts_with(HIDDEN_VIOLATION_PREFIX))
+            .find(|it| *it == HIDDEN_VIOLATION_WARNING)
     }
 
     /// Returns the progress of a run that has this result of walks if it ends now.
@@ -244,28 +229,20 @@ impl RunResult {
 
     /// Returns the result of a run that has no violation of its own, given the JSON of
     /// [`WalkProgress::result`]. It needs [`Self::restore_trace`].
-    pub fn adopt_walks(mut self, json: Option<&Arc<str>>) -> Self {
+    pub fn adopt_walks(self, json: Option<&Arc<str>>) -> Self {
         let walks = json.and_then(|json| serde_json::from_str::<Self>(json).ok());
-        match walks.filter(|_| self.violation.is_none() && self.restart.is_none()) {
-            None => self,
-            // The verdict of a finished search must not depend on how many walks ran.
-            Some(Self {
-                simulation: Some(summary),
-                violation: Some(violation),
-                ..
-            }) if summary.is_provisional && self.verdict == Verdict::Verified => {
-                if self.get_hidden_violation_warning().is_none() {
-                    self.warnings
-                        .push(format!("{HIDDEN_VIOLATION_PREFIX}: {violation}"));
-                }
-                self
-            }
-            Some(walks) => Self {
-                incomplete_reason: self.incomplete_reason.filter(|_| walks.violation.is_none()),
-                states: self.states,
-                elapsed_seconds: self.elapsed_seconds,
-                ..walks
-            },
+        let Some(mut walks) = walks.filter(|_| self.violation.is_none() && self.restart.is_none())
+        else {
+            return self;
+        };
+        if self.verdict == Verdict::Verified {
+            walks.warnings.push(HIDDEN_VIOLATION_WARNING.to_owned());
+        }
+        Self {
+            incomplete_reason: self.incomplete_reason.filter(|_| walks.violation.is_none()),
+            states: self.states,
+            elapsed_seconds: self.elapsed_seconds,
+            ..walks
         }
     }
 }

@@ -40,9 +40,12 @@ impl SourceModel for TlaSource {
         !self.checked.specification.symmetry.is_empty()
     }
 
+    fn has_view(&self) -> bool {
+        self.checked.specification.view.is_some()
+    }
+
     fn has_sound_equivalence(&self) -> bool {
-        let specification = &self.checked.specification;
-        specification.view.is_none() && specification.is_provably_symmetric()
+        !self.has_view() && self.checked.specification.is_provably_symmetric()
     }
 
     fn has_level_variable(&self) -> bool {

@@ -74,7 +74,7 @@ pub(crate) struct Batch {
 
 /// Runs batches on one thread, a walk at a time.
 pub struct Walker {
-    stepper: Stepper,
+    pub(crate) stepper: Stepper,
     pub(crate) batch: Option<Batch>,
     candidates: Vec<u32>,
 }
@@ -291,6 +291,7 @@ impl Walk<'_> {
             && idle_count < idle_limit
             && revisit_count < MAX_REVISIT_COUNT
             && stepper.check_stop().is_ok()
+            && stepper.has_remaining_work()
         {
             let state = archive.get_state(*node);
             let is_replaying = !replayed_rules.is_empty();

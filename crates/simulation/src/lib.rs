@@ -5,6 +5,7 @@
 //! | `stepper` | Fires rules and checks states, through an `Expander` |
 //! | `selection`, `archive`, `revisits` | Choose the next rule, and the states in which a walk begins and ends |
 //! | `batch` | Runs a batch of walks, which is a function of the problem and its index |
+//! | `sequence` | Runs the batches in order, and measures their cost without a clock |
 //! | `lasso`, `region` | Find liveness violations on a path |
 //! | `shrink`, `shortcut` | Shorten a counterexample |
 //! | `agreement`, `simulation` | Share the batches between members, as a `Participant` |
@@ -17,6 +18,7 @@ mod problem;
 mod region;
 mod revisits;
 mod selection;
+mod sequence;
 mod shortcut;
 mod shrink;
 mod simulation;
@@ -25,6 +27,7 @@ mod stepper;
 
 pub use batch::{Finding, Walker};
 pub use problem::*;
+pub use sequence::WalkSequence;
 pub use shrink::shrink_counterexample;
 pub use simulation::Simulation;
 pub use statistics::WalkStatistics;

@@ -47,6 +47,8 @@ pub struct Stepper {
     ignored_covers: Vec<u8>,
     /// The states in which every rule was fired.
     pub expansion_count: usize,
+    /// A walk takes no further step once [`Expander::count_budget_work`] has reached this.
+    pub work_limit: Option<u64>,
     stop: Arc<AtomicBool>,
 }
 
@@ -62,6 +64,7 @@ impl Stepper {
             covers: vec![0; problem.model.get_description().covers.len()],
             ignored_covers: vec![0; problem.model.get_description().covers.len()],
             expansion_count: 0,
+            work_limit: None,
             stop: context.stop.clone(),
         }
     }
@@ -77,6 +80,11 @@ impl Stepper {
             true => Err(EngineError::Aborted),
             false => Ok(()),
         }
+    }
+
+    #[inline]
+    pub fn has_remaining_work(&mut self) -> bool {
+        (self.work_limit).is_none_or(|limit| self.expander.count_budget_work() < limit)
     }
 
     /// Returns the first declared invariant that `state` violates, or the failure of a cover.

@@ -1,5 +1,6 @@
 //! The engine's view of a specification that runs on memoized evaluation.
 
+use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -149,6 +150,8 @@ pub struct TlaExpander {
     /// Those of discarded machines.
     remarks: Vec<String>,
     stop: Arc<AtomicBool>,
+    /// The step counts at which the budget of `machine` begins and ends.
+    budget: Option<Range<u64>>,
 }
 
 impl TlaExpander {
@@ -165,14 +168,15 @@ impl TlaExpander {
             profiled_step_count: 0,
             remarks: Vec::new(),
             stop: template.runner.evaluator.stop.clone(),
+            budget: None,
         }
     }
 
     /// Charges the caches to the run, or discards them if they exceed the thread's share. Their
-    /// vectors and tables may have twice the capacity that they use.
+    /// vectors and tables may have twice the capacity that they use. A budget bounds their growth instead.
     #[cold]
     fn limit_caches(&mut self) {
-        let Some(machine) = &self.machine else {
+        let (Some(machine), None) = (&self.machine, &self.budget) else {
             return;
         };
         let (mut bytes, memory) = (2 * machine.count_bytes(), self.memory.as_ref());
@@ -295,6 +299,25 @@ impl Expander for TlaExpander {
 
     fn set_memory_account(&mut self, account: MemoryAccount) {
         self.memory = Some(account);
+    }
+
+    fn begin_budget(&mut self, max_work: u64) {
+        if let (Some(_), Some(machine)) = (self.budget.take(), &mut self.machine) {
+            let evaluator = &mut machine.runner.evaluator;
+            evaluator.was_stopped |= evaluator.end_budget();
+        }
+        self.limit_caches();
+        let evaluator = &mut self.get_machine().runner.evaluator;
+        evaluator.begin_budget(max_work);
+        self.budget = Some(evaluator.step_count..evaluator.step_count + max_work);
+    }
+
+    fn count_budget_work(&mut self) -> u64 {
+        let (Some(budget), Some(machine)) = (&self.budget, &mut self.machine) else {
+            return 0;
+        };
+        let evaluator = &mut machine.runner.evaluator;
+        (evaluator.check_stop()).map_or(budget.end, |()| evaluator.step_count) - budget.start
     }
 
     fn take_remarks(&mut self) -> Vec<String> {

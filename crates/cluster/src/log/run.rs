@@ -209,12 +209,7 @@ impl Run {
             None if self.epoch == 0 => RunPhase::Queued,
             None => RunPhase::Running,
             Some(Outcome::Result(result)) => match result.verdict {
-                Verdict::Verified
-                    if (self.announcement.as_deref())
-                        .is_some_and(|it| !fleetcheck_job::is_provisional_violation(it)) =>
-                {
-                    RunPhase::Violation
-                }
+                Verdict::Verified if self.announcement.is_some() => RunPhase::Violation,
                 Verdict::Verified => RunPhase::Verified,
                 Verdict::Violation => RunPhase::Violation,
                 Verdict::Witness => RunPhase::Witness,

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use fleetcheck_cluster::NodeId;
 use fleetcheck_cluster::log::Run;
 use fleetcheck_engine::{Execution, Progress, Space, WalkProgress};
-use fleetcheck_job::{escape_controls, is_provisional_violation};
+use fleetcheck_job::escape_controls;
 use fleetcheck_protocol::status::{LiveStatus, WorkerState};
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 
@@ -179,8 +179,7 @@ pub fn get_simulation_progress(progress: &Progress) -> Option<&WalkProgress> {
 }
 
 pub fn get_announcement(progress: &Progress) -> Option<&str> {
-    let walks = progress.walks.as_ref()?;
-    (walks.violation.as_deref()).filter(|_| !is_provisional_violation(&walks.result))
+    progress.walks.as_ref()?.violation.as_deref()
 }
 
 /// See [`Execution::causes`].

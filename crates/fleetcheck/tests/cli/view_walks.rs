@@ -69,7 +69,7 @@ fn a_pause_does_not_change_the_verdict_of_a_small_search() {
 
 #[test]
 fn a_pause_does_not_change_the_verdict_of_a_large_search() {
-    assert_same_result_everywhere(60, "verified");
+    assert_same_result_everywhere(60, "violation");
 }
 
 /// Checks 2^17 states with a `VIEW` that hides the variable `hidden`, and returns the verdict.
@@ -122,7 +122,7 @@ Asymmetric == Low \/ owner = CHOOSE node \in Nodes : TRUE";
     sandbox.write_module("Endless", body);
     let config = format!("INIT Init NEXT Next CONSTANT Nodes = {{a, b}} {declarations}");
     sandbox.write_file("Endless.cfg", config);
-    sandbox.set_breakpoint("exploring", 3);
+    sandbox.set_breakpoint("exploring", 7);
     sandbox
 }
 
@@ -160,20 +160,23 @@ fn an_interrupted_search_has_the_violation_of_its_walks() {
         ("SYMMETRY Swaps INVARIANT Asymmetric", ""),
         ("SYMMETRY Swaps INVARIANT Defined", ""),
     ] {
-        interrupt_endless_check(declarations, options);
+        assert!(
+            interrupt_endless_check(declarations, options),
+            "{declarations} {options}"
+        );
     }
 }
 
 #[test]
-fn a_finished_search_keeps_its_verdict_and_names_the_hidden_violation() {
+fn a_finished_search_has_the_violation_of_its_walks() {
     for options in ["", "--local-cluster 1"] {
-        let sandbox = create_finite_sandbox(5);
+        let sandbox = create_finite_sandbox(25);
         let arguments = format!("check Hide.tla --json --threads 1 --memory-limit 1GiB {options}");
         let child = start_check(&sandbox, &arguments);
         sandbox.remove_breakpoint();
         let output = Output::from(child.wait_with_output().unwrap());
-        assert_eq!(output.exit_code, 0, "{output:?}");
-        assert!(!output.stderr.contains("A random walk found"), "{output:?}");
+        assert_eq!(output.exit_code, 1, "{output:?}");
+        assert_contains(&output.stderr, "A random walk found");
         assert_contains(
             &output.parse_json()["warnings"].to_string(),
             "hides a violation",
@@ -188,7 +191,7 @@ fn submit_check(cluster: &TestCluster, file_name: &str) -> u64 {
         (cluster.get_status().live.get_progress(run_id)).is_some_and(|it| it.walks.is_some())
     });
     let status = cluster.run_command(&format!("status {run_id}"), 3);
-    assert_ne!(status["has_unconfirmed_violation"], true);
+    assert_eq!(status["has_unconfirmed_violation"], true);
     run_id
 }
 
@@ -205,14 +208,14 @@ fn the_run_of_a_cancelled_search_has_the_violation_of_its_walks() {
 }
 
 #[test]
-fn a_logged_provisional_violation_does_not_change_the_verdict_of_a_finished_search() {
-    let sandbox = create_finite_sandbox(5);
+fn a_logged_violation_is_the_verdict_of_a_finished_search() {
+    let sandbox = create_finite_sandbox(25);
     let cluster = TestCluster::start(&sandbox, 1);
     let run_id = submit_check(&cluster, "Hide.tla");
     sandbox.remove_breakpoint();
-    let result = cluster.wait_for_result(run_id, 0);
+    let result = cluster.wait_for_result(run_id, 1);
     assert_eq!(result["warnings"].as_array().unwrap().len(), 1, "{result}");
-    assert_eq!(cluster.run_command("runs", 0)[0]["phase"], "verified");
+    assert_eq!(cluster.run_command("runs", 0)[0]["phase"], "violation");
 }
 
 #[test]
@@ -234,41 +237,24 @@ fn walks_run_beside_a_search_whose_symmetry_is_proved() {
 }
 
 #[test]
-#[should_panic(expected = "the violation was not announced")]
-fn known_issue_a_violation_under_a_view_is_announced() {
-    let is_announced = interrupt_endless_check("VIEW View INVARIANT Low", "");
-    assert!(is_announced, "the violation was not announced");
-}
-
-#[test]
 fn walks_that_exhaust_the_memory_do_not_end_the_search() {
     let sandbox = Sandbox::new("");
     let body = r"VARIABLES bits, history
-Init == bits = [i \in 1..8 |-> 0] /\ history = 1
-Next == \E i \in 1..8 : bits' = [bits EXCEPT ![i] = 1 - @] /\ history' = history + 1
+Init == bits = [i \in 1..14 |-> 0] /\ history = 1
+Next == \E i \in 1..14 : bits' = [bits EXCEPT ![i] = 1 - @] /\ history' = history + 1
 View == bits
 Inv == \A s \in SUBSET (1..(history \div 4)) : 0 \notin s";
     sandbox.write_module("Bits", body);
     sandbox.write_file("Bits.cfg", "INIT Init NEXT Next INVARIANT Inv VIEW View");
-    sandbox.set_breakpoint("auditing", 0);
-    let mut command =
-        sandbox.create_command("check Bits.tla --threads 20 --memory-limit 512MiB --deadline 300s");
-    command.env("FLEETCHECK_LOG", "fleetcheck_job::background_walks=debug");
-    let mut child = command
-        .stdout(Stdio::piped())
-        .stderr(Stdio::piped())
-        .spawn()
-        .unwrap();
-    let mut lines = BufReader::new(child.stderr.as_mut().unwrap()).lines();
-    assert!(lines.any(|line| line.unwrap().contains("the random walks have ended")));
-    sandbox.remove_breakpoint();
-    let output = Output::from(child.wait_with_output().unwrap());
-    assert_eq!(output.exit_code, 0, "{output:?}");
+    for memory_limit in ["512MiB", "128MiB"] {
+        let options = format!("--threads 20 --memory-limit {memory_limit} --deadline 300s");
+        sandbox.run_command(&format!("check Bits.tla {options}"), 0);
+    }
 }
 
 #[test]
 fn a_suite_names_the_hidden_violation() {
-    let sandbox = create_finite_sandbox(5);
+    let sandbox = create_finite_sandbox(25);
     sandbox.write_file(
         "suite.toml",
         "version = 1\n[[run]]\nname = 'hide'\nmodel = 'Hide.tla'\nverdict = 'verified'",

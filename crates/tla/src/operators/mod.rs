@@ -214,6 +214,11 @@ fn apply_integer_operator(builtin: Builtin, left: i32, right: i32) -> Result<Val
     };
     match result {
         Some(value) => Ok(Value::Int(value)),
-        None => report(format!("{left} {symbol} {right} overflows 32 bits")),
+        None => report(format!(
+            "{left} {symbol} {right} {INTEGER_OVERFLOW_MESSAGE}"
+        )),
     }
 }
+
+/// Ends the message of an operation whose result is no 32-bit integer.
+pub const INTEGER_OVERFLOW_MESSAGE: &str = "overflows 32 bits";

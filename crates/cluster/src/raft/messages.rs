@@ -84,7 +84,7 @@ pub enum Reply {
     Done,
     /// Ids with checksums, in order.
     StoredRuns(Vec<(RunId, u32)>),
-    /// The receiver ignores the request until this incarnation is admitted.
+    /// The receiver ignores the request until this incarnation, or this challenge of its history guard, is admitted.
     NotAdmitted(Incarnation),
     /// The announced node must stop, for this reason.
     Refused(String),

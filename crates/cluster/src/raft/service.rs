@@ -131,14 +131,18 @@ impl LogService {
                 request,
                 Request::Vote(_) | Request::TransferLeader(_) | Request::ReplaceLog(_)
             );
+        let has_proven_quorum = self.guard.has_proven_quorum(message, target.admission);
         if needs_quorum {
             if !own.settled.includes(&sender.settled)
                 && self.replica.get_position().has_discarded(&sender.settled)
-                && !self.guard.has_proven_quorum((*leader)?)
+                && !(leader.is_some() && has_proven_quorum)
             {
-                return None;
+                return leader.map(|_| Reply::NotAdmitted(self.guard.get_challenge()));
             }
-            self.fence.adopt_generation(sender);
+            // A log that only lags gets the generation by replication, because the sender may need its vote.
+            if has_proven_quorum || own.stored.includes(&sender.get_proven()) {
+                self.fence.adopt_generation(sender);
+            }
         }
         if !self.fence.may_answer(sender) || self.replica.is_disk_stalled() {
             return None;
@@ -159,12 +163,14 @@ impl LogService {
             }
             _ if sender.is_outdated_by(own) => None,
             Request::VerifyLeader(log) if self.may_store(target.admission) => {
-                self.guard.verify_leader((*leader)?, log).await
+                self.guard
+                    .verify_leader((*leader)?, log, sender, has_proven_quorum)
+                    .await
             }
             _ => {
                 if let Some(leader) = *leader
                     && self.may_store(target.admission)
-                    && !self.guard.is_verified(leader, request).await?
+                    && !self.guard.is_verified(leader, message).await?
                 {
                     return Some(Reply::UnverifiedLeader);
                 }

@@ -24,7 +24,8 @@ use crate::{NodeId, RunId};
 
 pub const PORT: u16 = 7400;
 
-struct SimulatedNetwork {
+#[derive(Default)]
+pub struct SimulatedNetwork {
     link_bytes_per_second: Option<usize>,
 }
 

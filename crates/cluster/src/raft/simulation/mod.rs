@@ -7,6 +7,7 @@ mod availability;
 mod host;
 mod restores;
 mod slow_disks;
+mod stale_leaders;
 mod stale_reads;
 
 use std::cell::RefCell;

@@ -1,7 +1,6 @@
 //! Restores from a backup, second formations, and old disks from before either.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use fleetcheck_testkit::seeds::check_seeds;
@@ -9,13 +8,10 @@ use fleetcheck_testkit::seeds::check_seeds;
 use super::{World, count_voters, format_host};
 use crate::config::{CLUSTER_FILE_NAME, ClusterConfig, VoterPolicy};
 use crate::raft::backup::get_marker_path;
-use crate::raft::history::{LogContent, LogSummary};
 use crate::raft::import::list_markers;
-use crate::raft::messages::{Generations, Message, Request};
 use crate::raft::state_machine::read_snapshot;
-use crate::raft::types::Vote;
 use crate::raft::{SessionTerm, WorkerLineage};
-use crate::{Generation, NodeId, RunId};
+use crate::{NodeId, RunId};
 
 impl World {
     /// Stops the clients, and waits until every node holds all entries.
@@ -129,7 +125,7 @@ fn a_backup_is_replaced_whole_if_a_second_formation_has_runs() {
 }
 
 /// Grows a cluster from 6 nodes to 7, and restores an earlier backup on the first `restored_count`.
-fn restore_before_addition(voters: VoterPolicy, restored_count: u64) -> World {
+pub(super) fn restore_before_addition(voters: VoterPolicy, restored_count: u64) -> World {
     let mut world = World::with_nodes(6, voters);
     world.wait_for_recovery();
     world.pause_clients();
@@ -336,61 +332,6 @@ fn a_leader_refuses_a_worker_whose_term_or_run_a_restore_has_discarded() {
         None
     );
     assert_eq!(verify_lineage(&mut world, lost_term, None), None);
-}
-
-/// Sends the requests of a leader of the lost history to every restored follower, for `duration`.
-fn send_from_lost_leader(world: &mut World, generation: &Generation, duration: Duration) {
-    let message = Arc::new(Message {
-        sender_generations: Generations {
-            stored: generation.clone(),
-            settled: generation.clone(),
-        },
-        leader: Some(Vote::new_committed(1000.into(), 5)),
-        is_large: false,
-        request: Request::VerifyLeader(LogSummary {
-            content: LogContent {
-                committed_length: 1,
-                has_runs: true,
-            },
-            ..LogSummary::default()
-        }),
-    });
-    world.run_on_leader(async move |sender| {
-        for (node, config) in sender.replica.config.iter_nodes().take(5) {
-            let transport = sender.replica.transport.clone();
-            let (target, message) = (
-                transport.create_target(node, &config.address),
-                message.clone(),
-            );
-            let send_requests = async move {
-                loop {
-                    let call = (transport.router.links).call_directly(
-                        target.clone(),
-                        message.clone(),
-                        duration,
-                    );
-                    tokio::join!(call, tokio::time::sleep(Duration::from_millis(200)));
-                }
-            };
-            if node != sender.replica.node_id {
-                tokio::spawn(tokio::time::timeout(duration, send_requests));
-            }
-        }
-    });
-    world.advance_time(duration);
-}
-
-#[test]
-fn only_a_leader_that_keeps_its_quorum_replaces_a_restored_log() {
-    let later_generation = Generation::default().create_successor(7, Default::default());
-    for generation in [Generation::default(), later_generation] {
-        let mut world = restore_before_addition(VoterPolicy::All, 5);
-        send_from_lost_leader(&mut world, &generation, Duration::from_secs(18));
-        assert_eq!(world.observations.borrow().replaced_nodes, [0; 0]);
-        world.wait_for_new_runs();
-        send_from_lost_leader(&mut world, &generation, Duration::from_secs(40));
-        assert!(!world.observations.borrow().replaced_nodes.is_empty());
-    }
 }
 
 /// Every node keeps its marker file, so the log records no restore, as in an earlier release.

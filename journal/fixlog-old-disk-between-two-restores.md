@@ -13,4 +13,4 @@ Case `fixlog-old-disk-between-two-restores`, found by an independent, model-run 
 
 **Test.** `voter_poll::tests::a_third_of_the_disks_from_between_two_restores_does_not_block_a_recovery`.
 
-**Cost.** With their old cluster files, such disks follow the current leader only after 30 leases.
+**Cost.** None, since a leader [proves its quorum by a commit](relog-suspended-leader-still-undoes-restore.md).

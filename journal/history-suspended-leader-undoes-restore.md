@@ -13,3 +13,5 @@ if the first was never lost.
 **Test.** `simulation::restores::only_a_leader_that_keeps_its_quorum_replaces_a_restored_log`.
 
 **Cost.** Two such clusters that both have a quorum merge about 36 s later.
+
+**Later change.** [A commit](relog-suspended-leader-still-undoes-restore.md) has replaced the wait as the proof.

@@ -97,7 +97,7 @@ impl Server {
             Request::LocateLeader {
                 generation,
                 node_count,
-            } => Ok(self.describe_leader(&generation, node_count)),
+            } => self.describe_leader(&generation, node_count).await,
             Request::SelectRuns(selection) => {
                 self.select_runs(selection).await.map(Response::Selected)
             }
@@ -126,7 +126,11 @@ impl Server {
     }
 
     /// Answers a client whose cluster file has `generation` and lists `node_count` nodes.
-    fn describe_leader(&self, generation: &Generation, node_count: NodeId) -> Response {
+    async fn describe_leader(
+        &self,
+        generation: &Generation,
+        node_count: NodeId,
+    ) -> Result<Response, RequestError> {
         let (own, membership) = (self.member.get_generations(), &self.member.membership);
         let removed_nodes = membership.list_removed_nodes();
         // A truncated cluster file of version 1 forms a smaller cluster with the same generation.
@@ -139,12 +143,17 @@ impl Server {
             || removed_nodes.last() >= Some(&last_node)
             || (membership.list_members().iter()).any(|member| member.node_id >= last_node);
         if !has_every_node || !own.stored.includes(generation) {
-            return Response::OutdatedLeader;
+            return Ok(Response::OutdatedLeader);
         }
-        Response::IsLeader {
-            generation: own.settled.find_common_ancestor(&own.stored),
+        let own_generation = own.get_proven();
+        // The client records a later generation for good, and a restore may have discarded this one.
+        if !generation.includes(&own_generation) {
+            self.member.confirm_leadership().await?;
+        }
+        Ok(Response::IsLeader {
+            generation: own_generation,
             removed_nodes,
-        }
+        })
     }
 
     async fn submit_run(&self, submission: Arc<Submission>) -> Result<Response, RequestError> {

@@ -329,3 +329,22 @@ fn changes_that_contradict_the_cluster_are_refused() {
         assert_contains(&output.stderr, cause);
     }
 }
+
+/// That leader may have been suspended during the restore of a backup from before the addition.
+#[test]
+fn a_leader_without_a_quorum_does_not_change_the_cluster_file_of_a_client() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    copy_cluster_files(&sandbox, "old");
+    let expected = sandbox.read_file("old/cluster.toml");
+    cluster.add_node(Role::Worker, "cluster");
+    let leader = cluster.create_client().get_status().unwrap().leader.node_id as usize;
+    let followers = || FOUNDERS.filter(|&node| node != leader);
+    followers().for_each(|node| cluster.signal_node(node, Signal::STOP));
+    sandbox.run_command("runs --cluster old --timeout 3s", 3);
+    assert_eq!(sandbox.read_file("old/cluster.toml"), expected);
+
+    followers().for_each(|node| cluster.signal_node(node, Signal::CONT));
+    sandbox.run_command("runs --cluster old", 0);
+    assert_ne!(sandbox.read_file("old/cluster.toml"), expected);
+}

@@ -2,19 +2,22 @@
 
 Suspected by an independent, model-run test of the TLA+ fixes, and reproduced against TLC.
 
-**Symptom.** `~ENABLED ((x' = 1) \cdot (y = 1 /\ x' = 2))` held where `y` is 0, although it is false in TLA+ and TLC fails. Conversely, a
-composition as a condition failed if any variable was unassigned, where TLC verifies.
+**Symptom.** `~ENABLED ((x' = 1) \cdot (y = 1 /\ x' = 2))` held where `y` is 0, although it is false in TLA+ and TLC fails.
 
-**Cause.** Both evaluators copy the variables that the left operand does not assign into the intermediate state. The second symptom
-came from the fix of [semantics-composition-argument-verified](semantics-composition-argument-verified.md).
+**Cause.** Both evaluators copied the variables that the left operand does not assign into the intermediate state.
 
-**Fix.** Of the second symptom only: as a condition, a composition fails only if it would assign a variable.
+**TLC's answers.** Such a variable keeps its value if an earlier conjunct has assigned it, unless all are assigned. A later conjunct
+applies to the left operand too, so `(A \cdot B) /\ y' = y + 1` adds 2. Otherwise the variable has no value.
 
-**Failed attempt.** Commit c344373 gave such a variable no value in the right operand. An independent, model-run test
-(case `fixtla-composition-false-violation`) then found a false violation for `(A \cdot B) /\ UNCHANGED y` where `B` reads `y`: in TLC, a
-conjunct outside the composition also assigns the intermediate state, even if it comes later. That part was reverted, because this form is the
-common one.
+**Fix.** The variable has no value, and reading it is an error that names it. It keeps its value if it was assigned before, also
+before an enclosing composition. A later `UNCHANGED v` or `v' = v` is repeated before the composition when the specification is loaded.
+As a condition, a composition keeps nothing, and its right operand is a condition too.
 
-**Test.** `tla_conformance`, with the recorded answers in `actions.txt`, and in `compositions.txt` for the known issue.
+**Not chosen.** Applying every later conjunct to the left operand loses steps that TLA+ has.
 
-**Cost.** None.
+**Failed attempt.** Commit c344373 never gave such a variable a value. An independent, model-run test
+(case `fixtla-composition-false-violation`) then found a false violation for `(A \cdot B) /\ UNCHANGED y` where `B` reads `y`.
+
+**Test.** `tla_conformance`, with the recorded answers in `compositions.txt` and `actions.txt`.
+
+**Cost.** `(A \cdot B) /\ y' = 3` is an error if only `B` reads `y`. TLC gives `B` the value 3, and TLA+ any value.

@@ -1,10 +1,13 @@
 //! From source files to a `Specification`.
 
+pub(crate) mod compositions;
+
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use fleetcheck_frontend::{SourceExcerpt, StopFlag, render_diagnostic};
 
+use self::compositions::hoist_unchanged;
 use crate::checks::apply_config;
 use crate::config::{Config, Override, Replacement, parse_config, parse_constant};
 use crate::field_names::check_field_names;
@@ -144,6 +147,7 @@ fn fill_specification(
     check_levels(specification)?;
     check_translations(specification);
     check_field_names(specification);
+    hoist_unchanged(specification);
     apply_config(specification, &config, &formulas, stop)?;
     if has_level {
         assign_level_variable(specification)?;

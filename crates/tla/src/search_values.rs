@@ -5,6 +5,7 @@ use std::collections::HashSet;
 
 use crate::config::Config;
 use crate::limits::grow_stack;
+use crate::load::compositions::is_composition;
 use crate::resolve::Formulas;
 use crate::source::is_builtin_source;
 use crate::{
@@ -119,10 +120,6 @@ impl Specification {
         });
         result
     }
-}
-
-fn is_composition(node: &Expr) -> bool {
-    matches!(node.kind, ExprKind::Builtin(Builtin::Compose, _))
 }
 
 fn get_string(node: &Expr) -> Option<&str> {

@@ -114,8 +114,7 @@ fn fair_actions_fail_on_the_same_steps_as_in_tlc() {
 }
 
 #[test]
-#[should_panic(expected = "got verified")]
-fn known_issue_a_composition_leaves_the_same_variables_unassigned_as_in_tlc() {
+fn a_composition_leaves_the_same_variables_unassigned_as_in_tlc() {
     check_cases("compositions.txt");
 }
 
@@ -132,7 +131,6 @@ fn known_issue_an_instance_parameter_for_a_constant_must_be_constant() {
 }
 
 #[test]
-#[should_panic(expected = "got error")]
-fn known_issue_a_universal_quantifier_assigns_in_the_same_order_as_in_tlc() {
+fn a_universal_quantifier_assigns_in_the_same_order_as_in_tlc() {
     check_cases("quantifier_order.txt");
 }

@@ -238,11 +238,9 @@ impl<'a> Compiler<'a> {
                         false => body = self.check_pattern(bound, *register, body),
                     }
                 }
-                // In TLC's order of successors, the first bound varies fastest.
-                if *binder == Binder::Exists {
-                    bounds.reverse();
-                }
                 if matches!(binder, Binder::Forall | Binder::Exists) {
+                    // In TLC's order, the first bound varies fastest.
+                    bounds.reverse();
                     for index in (1..bounds.len()).rev() {
                         body =
                             create_node(NodeKind::Binder(*binder, bounds[index..].to_vec(), body));

@@ -8,11 +8,12 @@ use fleetcheck_tla::{Binder, Builtin};
 use super::Evaluator;
 use super::application::{apply_keys, enter_item};
 use super::binders::evaluate_first_bound;
-use super::branches::{run_action_branches, run_branch, run_branches, test_nested};
+use super::branches::{confirm, run_action_branches, run_branch, run_branches, test_nested};
 use super::calls::{call_action, run_in_registers};
-use super::guards::test_all_branches;
+use super::guards::{GuardMode, evaluate_guard};
+use super::universal::Universal;
 use super::validation::evaluate_validated;
-use crate::code::{Code, Node, NodeKind, Register};
+use crate::code::{Code, Node, NodeKind};
 use crate::fault::{Fallible, Fault, grow_stack, require};
 use crate::lazy::record_writes;
 use crate::memo::Stamp;
@@ -24,14 +25,16 @@ struct Continuation<'a> {
     work: Work<'a>,
     /// All successors are needed, and not only the first.
     is_exhaustive: bool,
+    /// By variable, whether it was assigned before an enclosing composition. Empty outside of those.
+    kept_variables: &'a [bool],
 }
 
 #[derive(Clone, Copy)]
 enum Work<'a> {
     Finish(&'a dyn Fn(&mut Evaluator) -> Fallible<()>),
     Conjuncts(&'a [Code], &'a Continuation<'a>),
-    /// The body of a universal quantifier, for the elements of a set from an index on.
-    Elements(Register, &'a Node, Value, usize, &'a Continuation<'a>),
+    /// The body of a universal quantifier, for the bindings from a position up to their count.
+    Bindings(&'a Universal<'a>, usize, usize, &'a Continuation<'a>),
 }
 
 impl<'a> Continuation<'a> {
@@ -54,6 +57,7 @@ pub fn visit_successors(
     let rest = Continuation {
         work: Work::Finish(&finish),
         is_exhaustive: true,
+        kept_variables: &[],
     };
     run_action(evaluator, action, &rest)
 }
@@ -89,6 +93,7 @@ fn test_reachability(
     let rest = Continuation {
         work: Work::Finish(&|_| Err(Fault::Refuted)),
         is_exhaustive: false,
+        kept_variables: &[],
     };
     let result = test_nested(evaluator, |evaluator| {
         run_branch(evaluator, None, |evaluator| run(evaluator, &rest))
@@ -105,20 +110,55 @@ pub(super) fn test_enabled(evaluator: &mut Evaluator, action: &Node) -> Fallible
     })
 }
 
-/// Evaluates `operands[0] \cdot operands[1]` on the given step. Fails if it would assign a variable.
+/// Evaluates `operands[0] \cdot operands[1]` on the given step. The right operand is a condition.
 pub(super) fn test_composition(evaluator: &mut Evaluator, operands: &[Code]) -> Fallible<bool> {
-    let target = evaluator.primed.clone();
-    test_reachability(evaluator, target.clone(), |evaluator, rest| {
-        let resume = |evaluator: &mut Evaluator| {
-            require(evaluator.primed == target)?;
-            resume_action(evaluator, rest)
+    test_reachability(evaluator, evaluator.primed.clone(), |evaluator, rest| {
+        let test_second = |evaluator: &mut Evaluator| {
+            let holds = evaluator.evaluate_condition(&operands[1])?;
+            confirm(!holds)
         };
-        run_composition(
-            evaluator,
-            operands,
-            &rest.replace_work(Work::Finish(&resume)),
-        )
+        visit_middle_states(evaluator, &operands[0], rest, &test_second)
     })
+}
+
+/// Returns by variable whether it keeps its value if the left operand of a composition does not
+/// assign it. As in TLC, those do that are assigned already, unless all are.
+fn list_kept_variables(evaluator: &Evaluator, rest: &Continuation) -> Vec<bool> {
+    let target = &evaluator.primed[..evaluator.variables.len()];
+    let is_partial = target.contains(&Value::NONE);
+    let is_kept = |(variable, &value): (usize, &Value)| {
+        is_partial && value != Value::NONE || rest.kept_variables.get(variable) == Some(&true)
+    };
+    target.iter().enumerate().map(is_kept).collect()
+}
+
+/// Runs `visit` in each state after `first`, the left operand of a composition. A variable that
+/// `first` does not assign has a value there only if `rest.kept_variables` marks it.
+fn visit_middle_states(
+    evaluator: &mut Evaluator,
+    first: &Node,
+    rest: &Continuation,
+    visit: &dyn Fn(&mut Evaluator) -> Fallible<()>,
+) -> Fallible<()> {
+    let (source, target) = (evaluator.variables.clone(), evaluator.primed.clone());
+    let enter_middle = |evaluator: &mut Evaluator| {
+        let assigned = std::mem::replace(&mut evaluator.primed, target.clone());
+        for (variable, value) in evaluator.variables.iter_mut().enumerate() {
+            let is_kept = rest.kept_variables.get(variable) == Some(&true);
+            if assigned[variable] != Value::NONE || !is_kept {
+                *value = assigned[variable];
+            }
+        }
+        let result = visit(evaluator);
+        evaluator.variables.clone_from(&source);
+        evaluator.primed = assigned;
+        result
+    };
+    evaluator.primed.fill(Value::NONE);
+    let rest = rest.replace_work(Work::Finish(&enter_middle));
+    let result = run_action(evaluator, first, &rest);
+    evaluator.primed.clone_from(&target);
+    result
 }
 
 fn run_composition(
@@ -126,38 +166,21 @@ fn run_composition(
     operands: &[Code],
     rest: &Continuation,
 ) -> Fallible<()> {
-    let (source, target) = (evaluator.variables.clone(), evaluator.primed.clone());
+    let source = evaluator.variables.clone();
     let resume = |evaluator: &mut Evaluator| {
         let middle = std::mem::replace(&mut evaluator.variables, source.clone());
         let result = resume_action(evaluator, rest);
         evaluator.variables = middle;
         result
     };
-    let run_second = |evaluator: &mut Evaluator| {
-        // A variable that the first operand does not assign keeps its value.
-        let assigned = std::mem::replace(&mut evaluator.primed, target.clone());
-        for (variable, &value) in evaluator.variables.iter_mut().zip(&assigned) {
-            if value != Value::NONE {
-                *variable = value;
-            }
-        }
-        let result = run_action(
-            evaluator,
-            &operands[1],
-            &rest.replace_work(Work::Finish(&resume)),
-        );
-        evaluator.variables.clone_from(&source);
-        evaluator.primed = assigned;
-        result
+    let inner = Continuation {
+        work: Work::Finish(&resume),
+        kept_variables: &list_kept_variables(evaluator, rest),
+        ..*rest
     };
-    evaluator.primed.fill(Value::NONE);
-    let result = run_action(
-        evaluator,
-        &operands[0],
-        &rest.replace_work(Work::Finish(&run_second)),
-    );
-    evaluator.primed = target.clone();
-    result
+    visit_middle_states(evaluator, &operands[0], &inner, &|evaluator| {
+        run_action(evaluator, &operands[1], &inner)
+    })
 }
 
 fn resume_action(evaluator: &mut Evaluator, rest: &Continuation) -> Fallible<()> {
@@ -179,16 +202,17 @@ fn resume_action(evaluator: &mut Evaluator, rest: &Continuation) -> Fallible<()>
             }
             resume_action(evaluator, rest)
         }
-        Work::Elements(register, body, set, index, rest) => {
-            let Some(&element) = evaluator.get_store().get_elements(set)?.get(index) else {
+        Work::Bindings(universal, position, binding_count, rest) => {
+            if position == binding_count {
                 return resume_action(evaluator, rest);
-            };
-            let rest = rest.replace_work(Work::Elements(register, body, set, index + 1, rest));
-            evaluator.bind_register(register, element, |evaluator| {
+            }
+            let work = Work::Bindings(universal, position + 1, binding_count, rest);
+            let (body, rest) = (universal.body, rest.replace_work(work));
+            universal.bind_position(evaluator, position, |evaluator| {
                 // As for conjuncts, a disjunction has no branches once every variable is assigned.
                 grow_stack(|| match evaluator.primed.contains(&Value::NONE) {
                     true => run_action(evaluator, body, &rest),
-                    false if evaluator.evaluate_condition(body)? => resume_action(evaluator, &rest),
+                    false if test_guard(evaluator, body, &rest)? => resume_action(evaluator, &rest),
                     false => Ok(()),
                 })
             })
@@ -217,7 +241,8 @@ fn keep_variables(
         return resume_action(evaluator, rest);
     };
     let (old, new) = (evaluator.variables[variable], evaluator.primed[variable]);
-    require(old != Value::NONE)?;
+    // A variable without a value in an intermediate state may have any value there.
+    require(old != Value::NONE || new == Value::NONE)?;
     if new == Value::NONE {
         evaluator.primed[variable] = old;
     } else if !crate::lazy::test_equality(&mut evaluator.reader, new, old)? {
@@ -323,13 +348,10 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
             );
         }
         NodeKind::Binder(Binder::Forall, bounds, body) => {
-            let register = &bounds[0].0;
-            let set = evaluate_first_bound(evaluator, bounds)?;
-            let set = evaluator.reader.force_value(set)?;
-            return resume_action(
-                evaluator,
-                &rest.replace_work(Work::Elements(*register, body, set, 0, rest)),
-            );
+            let mut universal = Universal::evaluate_bounds(evaluator, bounds, body)?;
+            let binding_count = universal.force_sets(evaluator)?;
+            let work = Work::Bindings(&universal, 0, binding_count, rest);
+            return resume_action(evaluator, &rest.replace_work(work));
         }
         _ => evaluator.evaluate_condition(node)?,
     };
@@ -376,8 +398,11 @@ fn run_item(
 /// Disjunctions short-circuit once every variable is assigned.
 #[inline]
 fn test_guard(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fallible<bool> {
-    match rest.is_exhaustive && evaluator.primed.contains(&Value::NONE) {
-        true => test_all_branches(evaluator, node),
-        false => evaluator.evaluate_condition(node),
+    match rest.is_exhaustive {
+        false => evaluate_guard(evaluator, node, GuardMode::Existential),
+        true if evaluator.primed.contains(&Value::NONE) => {
+            evaluate_guard(evaluator, node, GuardMode::Exhaustive)
+        }
+        true => evaluator.evaluate_condition(node),
     }
 }

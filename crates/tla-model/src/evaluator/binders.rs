@@ -210,25 +210,25 @@ pub(super) fn evaluate_binder(
     if matches!(binder, Binder::Map | Binder::Function) {
         return evaluate_comprehension(evaluator, binder, bounds, body);
     }
+    if matches!(binder, Binder::Forall | Binder::Exists) {
+        let is_negated = binder == Binder::Forall;
+        let test = |it: &mut Evaluator| Ok(it.evaluate_condition(body)? != is_negated);
+        let is_found = test_any_binding(evaluator, bounds, test)?;
+        return Ok(Value::from_boolean(is_found != is_negated));
+    }
     let (register, set) = &bounds[0];
-    let is_negated = binder == Binder::Forall;
     let test = |evaluator: &mut Evaluator, element| {
-        Ok(evaluator.bind_register(*register, element, |evaluator| {
-            evaluator.evaluate_condition(body)
-        })? != is_negated)
+        evaluator.bind_register(*register, element, |it| it.evaluate_condition(body))
     };
-    if binder != Binder::Filter
+    if binder == Binder::Choose
         && let Some(base) = find_large_power_set(evaluator, set)?
     {
-        return match (binder, find_subset(evaluator, base, &test)?) {
-            (Binder::Choose, subset) => subset.ok_or(Fault::Evaluation),
-            (_, subset) => Ok(Value::from_boolean(subset.is_some() != is_negated)),
-        };
+        return find_subset(evaluator, base, &test)?.ok_or(Fault::Evaluation);
     }
     let set = evaluate_first_bound(evaluator, bounds)?;
     match binder {
         Binder::Filter => filter_elements(evaluator, set, &test),
-        Binder::Choose => {
+        _ => {
             let set = read_candidates(evaluator, set, &test)?;
             let chosen = find_element(evaluator, set, &test)?.ok_or(Fault::Evaluation)?;
             let store = evaluator.reader.get_store();
@@ -239,10 +239,23 @@ pub(super) fn evaluate_binder(
             }
             Ok(chosen)
         }
-        _ => Ok(Value::from_boolean(
-            test_any_element(evaluator, set, test)? != is_negated,
-        )),
     }
+}
+
+/// Whether `test` holds for an element of the first of the `bounds` of a quantifier.
+#[inline]
+pub(super) fn test_any_binding(
+    evaluator: &mut Evaluator,
+    bounds: &Bounds,
+    test: impl Fn(&mut Evaluator) -> Fallible<bool>,
+) -> Fallible<bool> {
+    let (register, set) = &bounds[0];
+    let test = |it: &mut Evaluator, element| it.bind_register(*register, element, &test);
+    if let Some(base) = find_large_power_set(evaluator, set)? {
+        return Ok(find_subset(evaluator, base, &test)?.is_some());
+    }
+    let set = evaluate_first_bound(evaluator, bounds)?;
+    test_any_element(evaluator, set, test)
 }
 
 fn evaluate_comprehension(

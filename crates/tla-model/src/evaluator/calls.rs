@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::Evaluator;
 use super::branches::run_branch;
-use super::guards::test_all_branches;
+use super::guards::{GuardMode, evaluate_guard};
 use crate::code::{Code, Function, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, MAX_CALL_DEPTH, grow_stack, require};
 use crate::memo::Stamp;
@@ -98,7 +98,7 @@ fn bind_arguments<T>(
                 && matches!(value, Value::TRUE | Value::FALSE)
                 && function.action_parameters.contains(&index)
             {
-                test_all_branches(evaluator, argument)?;
+                evaluate_guard(evaluator, argument, GuardMode::Exhaustive)?;
             }
             Ok(value)
         });

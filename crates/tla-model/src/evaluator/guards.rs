@@ -3,45 +3,58 @@
 use fleetcheck_tla::{Binder, Builtin};
 
 use super::Evaluator;
-use super::binders::evaluate_first_bound;
-use super::branches::{
-    record_hit, run_branches, run_element_branches, test_any_element, test_nested,
-};
+use super::binders::{evaluate_first_bound, test_any_binding};
+use super::branches::{record_hit, run_branches, run_element_branches, test_nested};
 use super::calls::enter_reference;
+use super::universal::Universal;
 use crate::code::{Node, NodeKind};
 use crate::fault::{Fallible, Fault};
 
-/// Evaluates a condition without primes as a part of an action. TLC then evaluates every disjunct,
-/// so an error in one is not hidden by an earlier one that is true.
-pub(super) fn test_all_branches(evaluator: &mut Evaluator, node: &Node) -> Fallible<bool> {
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum GuardMode {
+    /// TLC evaluates every disjunct, so an error in one is not hidden by an earlier one that is true.
+    Exhaustive,
+    /// Only one solution is sought, so a disjunction short-circuits.
+    Existential,
+}
+
+/// Evaluates a condition that assigns nothing as a part of an action.
+pub(super) fn evaluate_guard(
+    evaluator: &mut Evaluator,
+    node: &Node,
+    mode: GuardMode,
+) -> Fallible<bool> {
     let node = evaluator.resolve_node(node, |node| !matches!(node.kind, NodeKind::Cached(..)))?;
+    let test = |evaluator: &mut Evaluator, node: &Node| evaluate_guard(evaluator, node, mode);
     match &node.kind {
-        NodeKind::Builtin(Builtin::And, operands) => {
+        NodeKind::Builtin(Builtin::Or, operands) if mode == GuardMode::Exhaustive => {
+            test_nested(evaluator, |evaluator| {
+                run_branches(evaluator, operands.len(), |evaluator, index| {
+                    record_guard(evaluator, &operands[index])
+                })
+            })
+        }
+        NodeKind::Builtin(builtin @ (Builtin::And | Builtin::Or), operands) => {
+            let is_disjunction = *builtin == Builtin::Or;
             for operand in operands {
-                if !test_all_branches(evaluator, operand)? {
-                    return Ok(false);
+                if test(evaluator, operand)? == is_disjunction {
+                    return Ok(is_disjunction);
                 }
             }
-            Ok(true)
+            Ok(!is_disjunction)
         }
-        NodeKind::Builtin(Builtin::Or, operands) => test_nested(evaluator, |evaluator| {
-            run_branches(evaluator, operands.len(), |evaluator, index| {
-                record_guard(evaluator, &operands[index])
-            })
-        }),
-        NodeKind::Builtin(Builtin::Implies, operands) => Ok(!evaluator
-            .evaluate_condition(&operands[0])?
-            || test_all_branches(evaluator, &operands[1])?),
-        NodeKind::Binder(binder @ (Binder::Exists | Binder::Forall), bounds, body) => {
+        NodeKind::Builtin(Builtin::Implies, operands) => {
+            Ok(!evaluator.evaluate_condition(&operands[0])? || test(evaluator, &operands[1])?)
+        }
+        NodeKind::Binder(Binder::Forall, bounds, body) => {
+            Universal::evaluate_bounds(evaluator, bounds, body)?.test_bindings(evaluator, &test)
+        }
+        NodeKind::Binder(Binder::Exists, bounds, body) if mode == GuardMode::Existential => {
+            test_any_binding(evaluator, bounds, |evaluator| test(evaluator, body))
+        }
+        NodeKind::Binder(Binder::Exists, bounds, body) => {
             let register = &bounds[0].0;
             let set = evaluate_first_bound(evaluator, bounds)?;
-            if *binder == Binder::Forall {
-                return Ok(!test_any_element(evaluator, set, |evaluator, element| {
-                    Ok(!evaluator.bind_register(*register, element, |evaluator| {
-                        test_all_branches(evaluator, body)
-                    })?)
-                })?);
-            }
             test_nested(evaluator, |evaluator| {
                 run_element_branches(evaluator, set, &mut |evaluator, element| {
                     evaluator.bind_register(*register, element, |evaluator| {
@@ -51,22 +64,22 @@ pub(super) fn test_all_branches(evaluator: &mut Evaluator, node: &Node) -> Falli
             })
         }
         NodeKind::Cached(cell, body) if !evaluator.routines.definition_cells.contains(cell) => {
-            if let Some(&result) = evaluator.constant_guards.get(cell) {
+            if let Some(&result) = evaluator.constant_guards.get(&(*cell, mode)) {
                 return result;
             }
-            let result = test_all_branches(evaluator, body);
+            let result = test(evaluator, body);
             if result.err().is_none_or(Fault::is_cacheable) {
-                evaluator.constant_guards.insert(*cell, result);
+                evaluator.constant_guards.insert((*cell, mode), result);
             }
             result
         }
-        _ => enter_reference(evaluator, node, test_all_branches)
+        _ => enter_reference(evaluator, node, test)
             .unwrap_or_else(|| evaluator.evaluate_condition(node)),
     }
 }
 
 fn record_guard(evaluator: &mut Evaluator, node: &Node) -> Fallible<()> {
-    if test_all_branches(evaluator, node)? {
+    if evaluate_guard(evaluator, node, GuardMode::Exhaustive)? {
         record_hit(evaluator);
     }
     Ok(())

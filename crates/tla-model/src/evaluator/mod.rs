@@ -16,6 +16,7 @@ mod set_operators;
 mod speculation;
 mod summaries;
 mod text;
+mod universal;
 mod validation;
 
 pub use handlers::select_handler;
@@ -72,8 +73,8 @@ pub struct Evaluator {
     has_hit: bool,
     /// A limit was reached in a nested tree, which has no branch to continue in after that.
     is_aborted: bool,
-    /// By cell, the value of a constant expression as a part of an action.
-    constant_guards: rustc_hash::FxHashMap<usize, Fallible<bool>>,
+    /// By cell and mode, the value of a constant expression as a part of an action.
+    constant_guards: rustc_hash::FxHashMap<(usize, guards::GuardMode), Fallible<bool>>,
     pub stop: Arc<AtomicBool>,
     /// The stop flag has ended an evaluation, so the caches may hold a partial result.
     pub was_stopped: bool,

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use super::binders::{evaluate_bounds, visit_bindings};
+use super::binders::{evaluate_bounds, test_any_binding, visit_quantifier_bindings};
 use super::enabled::may_have_primes;
 use super::environment::{Assignment, Context, Frame, StateView};
 use super::evaluator::Environment;
@@ -28,10 +28,16 @@ pub fn solve_formula(
 ) -> Result<bool> {
     let context = environment.context;
     let solve_node = || match &formula.kind {
-        ExprKind::Builtin(Builtin::Or, _) | ExprKind::Binder(Binder::Exists, ..)
+        ExprKind::Builtin(Builtin::Or, disjuncts)
             if context.is_existential && !may_have_primes(formula, environment) =>
         {
-            Ok(evaluate_bool(formula, environment)? && proceed(context)?)
+            Ok(test_any(disjuncts, |it| has_solution(it, environment))? && proceed(context)?)
+        }
+        ExprKind::Binder(Binder::Exists, bounds, body)
+            if context.is_existential && !may_have_primes(formula, environment) =>
+        {
+            let test = &mut |inner: Environment| has_solution(body, inner);
+            Ok(test_any_binding(bounds, environment, test)? && proceed(context)?)
         }
         ExprKind::Builtin(builtin, operands) => {
             solve_builtin(formula, *builtin, operands, environment, proceed)
@@ -42,7 +48,7 @@ pub fn solve_formula(
         ExprKind::Binder(Binder::Exists, bounds, body) => {
             let sets = evaluate_bounds(bounds, environment)?;
             let proceed = &mut skip_repeats(context, proceed);
-            visit_bindings(bounds, &sets, environment, &mut |it| {
+            visit_quantifier_bindings(bounds, &sets, environment, &mut |it| {
                 solve_formula(body, it, proceed)
             })
         }
@@ -63,6 +69,10 @@ pub fn solve_formula(
             .unwrap_or_else(|| Ok(evaluate_bool(formula, environment)? && proceed(context)?)),
     };
     environment.evaluator.run_nested(formula.span, solve_node)
+}
+
+pub fn has_solution(formula: &Expr, environment: Environment) -> Result<bool> {
+    solve_formula(formula, environment, &mut |_| Ok(true))
 }
 
 /// Proceeds only once for all branches that assign nothing beyond `initial`.
@@ -140,33 +150,18 @@ fn solve_builtin(
             holds => Ok(holds? && proceed(context)?),
         },
         (Builtin::Compose, [first, second]) => {
-            let evaluator = environment.evaluator;
-            if evaluator
-                .specification
-                .has_unmapped_variables(context.instance)
-            {
-                return Err(Diagnostic::unsupported(None, Builtin::MAPPED_COMPOSITION));
-            }
-            let first_context = evaluator.create_context(context.current, StateView::Partial(None));
-            solve_formula(
-                first,
-                environment.with_context(&first_context),
-                &mut |solved| {
-                    let middle = create_middle_state(environment.with_context(solved))?;
-                    let second_context =
-                        evaluator.create_context(StateView::Complete(&middle), context.next);
-                    solve_formula(
-                        second,
-                        environment.with_context(&second_context),
-                        &mut |solved| {
-                            proceed(&Context {
-                                next: solved.next,
-                                ..*context
-                            })
-                        },
-                    )
-                },
-            )
+            let initial = Context {
+                kept_variables: &list_kept_variables(environment),
+                ..*context
+            };
+            visit_middle_states(first, environment.with_context(&initial), &mut |middle| {
+                solve_formula(second, environment.with_context(middle), &mut |solved| {
+                    proceed(&Context {
+                        next: solved.next,
+                        ..*context
+                    })
+                })
+            })
         }
         _ => Ok(evaluate_bool(formula, environment)? && proceed(context)?),
     }
@@ -192,15 +187,52 @@ fn solve_item(
     )
 }
 
-/// Returns the state between the operands of `\cdot`. A variable that the first operand does not
-/// assign keeps its value.
-fn create_middle_state(environment: Environment) -> Result<State> {
+/// Returns by variable whether it keeps its value if the left operand of a composition does not
+/// assign it. As in TLC, those do that are assigned already, unless all are.
+fn list_kept_variables(environment: Environment) -> Vec<bool> {
+    let context = environment.context;
     let variables = 0..environment.evaluator.specification.variables.len();
-    let get_value = |variable| match environment.context.next.get_variable(variable) {
-        Some(value) => Ok(value.clone()),
-        None => environment.read_variable(variable),
+    let is_partial = variables.clone().any(|it| context.next.is_unassigned(it));
+    let is_kept = |variable| {
+        is_partial && !context.next.is_unassigned(variable)
+            || context.kept_variables.get(variable) == Some(&true)
     };
-    variables.map(get_value).collect()
+    variables.map(is_kept).collect()
+}
+
+/// Runs `visit` in each state after `first`, the left operand of a composition. A variable that
+/// `first` does not assign has a value there only if the context's `kept_variables` marks it.
+pub fn visit_middle_states(
+    first: &Expr,
+    environment: Environment,
+    visit: Continuation,
+) -> Result<bool> {
+    let (evaluator, context) = (environment.evaluator, environment.context);
+    if (evaluator.specification).has_unmapped_variables(context.instance) {
+        return Err(Diagnostic::unsupported(None, Builtin::MAPPED_COMPOSITION));
+    }
+    let first_context = Context {
+        next: StateView::Partial(None),
+        id: evaluator.create_id(),
+        instance: None,
+        is_under_enabled: false,
+        ..*context
+    };
+    let first_environment = environment.with_context(&first_context);
+    solve_formula(first, first_environment, &mut |solved| {
+        let get_value = |variable| {
+            let is_kept = context.kept_variables.get(variable) == Some(&true);
+            let kept = context.current.get_variable(variable).filter(|_| is_kept);
+            solved.next.get_variable(variable).or(kept).cloned()
+        };
+        let middle = Vec::from_iter((0..evaluator.specification.variables.len()).map(get_value));
+        visit(&Context {
+            current: StateView::Intermediate(&middle),
+            next: context.next,
+            id: evaluator.create_id(),
+            ..first_context
+        })
+    })
 }
 
 pub fn solve_conjuncts(
@@ -219,7 +251,10 @@ pub fn solve_conjuncts(
         && environment.context.instance.is_none()
     {
         // Disjunctions short-circuit once there is nothing to assign.
-        let holds = test_all(conjuncts, |it| evaluate_bool(it, environment))?;
+        let holds = test_all(conjuncts, |it| match environment.context.is_existential {
+            true => has_solution(it, environment),
+            false => evaluate_bool(it, environment),
+        })?;
         return Ok(holds && proceed(environment.context)?);
     }
     solve_formula(first, environment, &mut |context| {
@@ -227,40 +262,60 @@ pub fn solve_conjuncts(
     })
 }
 
-/// Solves the conjunction of `body` over the elements of `sets[0]` from `index` on, and all
-/// elements of the other sets.
+/// Runs `visit` with the binding that has `position` in TLC's order for a universal quantifier in
+/// an action: the first binding, and then the others from the last to the second.
+fn bind_position(
+    bounds: &[Bound],
+    sets: &[Arc<[Value]>],
+    position: usize,
+    environment: Environment,
+    visit: &mut dyn FnMut(Environment) -> Result<bool>,
+) -> Result<bool> {
+    let Some((bound, other_bounds)) = bounds.split_first() else {
+        return visit(environment);
+    };
+    let length = sets[0].len();
+    let (index, other_position) = match position.checked_sub(1) {
+        Some(distance) => (length - 1 - distance % length, distance / length + 1),
+        None => (0, 0),
+    };
+    let (locals, values) = bound.pattern.match_value(&sets[0][index], bound.set.span)?;
+    let frame = Frame::bind_values(environment.scope, locals, values);
+    let inner = environment.with_frame(&frame);
+    bind_position(other_bounds, &sets[1..], other_position, inner, visit)
+}
+
+/// Solves the conjunction of `body` over the bindings from `first_position` on.
 fn solve_universal(
     bounds: &[Bound],
     sets: &[Arc<[Value]>],
-    index: usize,
+    first_position: usize,
     body: &Expr,
     environment: Environment,
     proceed: Continuation,
 ) -> Result<bool> {
-    let Some((bound, other_bounds)) = bounds.split_first() else {
-        return solve_conjuncts(std::slice::from_ref(body), environment, proceed);
-    };
     let initial = environment.context;
-    for (index, element) in sets[0].iter().enumerate().skip(index) {
-        let (locals, values) = bound.pattern.match_value(element, bound.set.span)?;
-        let frame = Frame::bind_values(environment.scope, locals, values);
+    let binding_count = (sets.iter().map(|it| it.len())).fold(1, usize::saturating_mul);
+    for position in first_position..binding_count {
         let mut solve_rest = |context: &Context| {
             let environment = environment.with_context(context);
-            solve_universal(bounds, sets, index + 1, body, environment, proceed)
+            solve_universal(bounds, sets, position + 1, body, environment, proceed)
         };
         // A last solution that assigns nothing continues in this loop, so that a guard does not nest.
         let mut has_pending_solution = false;
+        let mut resume = |context: &Context| {
+            if context.get_assignment_id() == initial.get_assignment_id() {
+                has_pending_solution = true;
+                return Ok(false);
+            }
+            Ok(
+                std::mem::take(&mut has_pending_solution) && solve_rest(initial)?
+                    || solve_rest(context)?,
+            )
+        };
         let result = environment.evaluator.run_nested(body.span, || {
-            let inner = environment.with_frame(&frame);
-            solve_universal(other_bounds, &sets[1..], 0, body, inner, &mut |context| {
-                if context.get_assignment_id() == initial.get_assignment_id() {
-                    has_pending_solution = true;
-                    return Ok(false);
-                }
-                Ok(
-                    std::mem::take(&mut has_pending_solution) && solve_rest(initial)?
-                        || solve_rest(context)?,
-                )
+            bind_position(bounds, sets, position, environment, &mut |inner| {
+                solve_conjuncts(std::slice::from_ref(body), inner, &mut resume)
             })
         });
         match result {

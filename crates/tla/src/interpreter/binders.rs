@@ -36,6 +36,36 @@ pub fn visit_bindings(
     })
 }
 
+/// Like [`visit_bindings`], in TLC's order for quantifiers: the first bound varies fastest.
+pub fn visit_quantifier_bindings(
+    bounds: &[Bound],
+    sets: &[Arc<[Value]>],
+    environment: Environment,
+    visit: &mut dyn FnMut(Environment) -> Result<bool>,
+) -> Result<bool> {
+    let Some(last) = bounds.len().checked_sub(1) else {
+        return visit(environment);
+    };
+    visit_bindings(&bounds[last..], &sets[last..], environment, &mut |inner| {
+        visit_quantifier_bindings(&bounds[..last], &sets[..last], inner, visit)
+    })
+}
+
+/// Whether `test` holds for a binding of the `bounds` of a quantifier.
+pub fn test_any_binding(
+    bounds: &[Bound],
+    environment: Environment,
+    test: &mut dyn FnMut(Environment) -> Result<bool>,
+) -> Result<bool> {
+    if let [bound] = bounds
+        && let Some(base) = find_power_set_base(&bound.set, environment)?
+    {
+        return Ok(find_subset(bound, &base, environment, test)?.is_some());
+    }
+    let sets = evaluate_bounds(bounds, environment)?;
+    visit_quantifier_bindings(bounds, &sets, environment, test)
+}
+
 pub fn evaluate_bounds(bounds: &[Bound], environment: Environment) -> Result<Vec<Arc<[Value]>>> {
     bounds
         .iter()
@@ -49,10 +79,20 @@ pub fn evaluate_binder(
     body: &Expr,
     environment: Environment,
 ) -> Result<Value> {
-    if let (Binder::Choose | Binder::Exists | Binder::Forall, [bound]) = (binder, bounds)
-        && let Some(base) = find_power_set_base(&bound.set, environment)?
+    if let Binder::Exists | Binder::Forall = binder {
+        let is_universal = binder == Binder::Forall;
+        let test = &mut |inner: Environment| Ok(evaluate_bool(body, inner)? != is_universal);
+        let is_found = test_any_binding(bounds, environment, test)?;
+        return Ok(Value::Bool(is_found != is_universal));
+    }
+    if binder == Binder::Choose
+        && let Some(base) = find_power_set_base(&bounds[0].set, environment)?
     {
-        return search_subsets(binder, bound, &base, body, environment);
+        let test = &mut |inner: Environment| evaluate_bool(body, inner);
+        return find_subset(&bounds[0], &base, environment, test)?.ok_or_else(|| {
+            let base = Value::Set(base).abbreviate();
+            Diagnostic::invalid(None, format!("no subset of {base} satisfies this CHOOSE"))
+        });
     }
     let sets = evaluate_bounds(bounds, environment)?;
     let visit = |visit: &mut dyn FnMut(Environment) -> Result<bool>| {
@@ -60,11 +100,6 @@ pub fn evaluate_binder(
     };
     let mut results = Vec::new();
     match binder {
-        Binder::Exists => return visit(&mut |inner| evaluate_bool(body, inner)).map(Value::Bool),
-        Binder::Forall => {
-            let has_exception = visit(&mut |inner| Ok(!evaluate_bool(body, inner)?))?;
-            return Ok(Value::Bool(!has_exception));
-        }
         Binder::Choose | Binder::Filter => {
             let mut elements = sets[0].iter();
             visit(&mut |inner| {
@@ -73,7 +108,7 @@ pub fn evaluate_binder(
                 Ok(is_selected && binder == Binder::Choose)
             })?
         }
-        Binder::Map | Binder::Function => {
+        _ => {
             check_set_size(sets.iter().map(|set| set.len() as f64).product())?;
             visit(&mut |inner| {
                 results.push(evaluate(body, inner)?);
@@ -105,30 +140,20 @@ fn find_power_set_base(set: &Expr, environment: Environment) -> Result<Option<Ar
     }
 }
 
-/// Evaluates `CHOOSE` or a quantifier over the subsets of `base`, which it creates one at a time.
-fn search_subsets(
-    binder: Binder,
+/// Returns the first subset of `base` that satisfies `test`. It creates them one at a time.
+fn find_subset(
     bound: &Bound,
     base: &[Value],
-    body: &Expr,
     environment: Environment,
-) -> Result<Value> {
-    let is_universal = binder == Binder::Forall;
+    test: &mut dyn FnMut(Environment) -> Result<bool>,
+) -> Result<Option<Value>> {
     for (count, subset) in base.iter().cloned().powerset().enumerate() {
         check_set_size(count as f64 + 1.0)?;
-        let subset = [Value::Set(subset.into())];
-        let test = &mut |inner: Environment| evaluate_bool(body, inner);
-        if evaluate_at(slice::from_ref(bound), &subset, environment, test)? != is_universal {
-            return Ok(match binder {
-                Binder::Choose => subset[0].clone(),
-                _ => Value::Bool(!is_universal),
-            });
+        let subset = Value::Set(subset.into());
+        let (bounds, keys) = (slice::from_ref(bound), slice::from_ref(&subset));
+        if evaluate_at(bounds, keys, environment, &mut *test)? {
+            return Ok(Some(subset));
         }
     }
-    if binder == Binder::Choose {
-        let base = Value::Set(base.into()).abbreviate();
-        let message = format!("no subset of {base} satisfies this CHOOSE");
-        return Err(Diagnostic::invalid(None, message));
-    }
-    Ok(Value::Bool(is_universal))
+    Ok(None)
 }

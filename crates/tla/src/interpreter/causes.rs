@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 
-use super::binders::{evaluate_bounds, visit_bindings};
+use super::binders::{evaluate_bounds, visit_quantifier_bindings};
 use super::evaluator::Environment;
 use super::expressions::{evaluate, evaluate_bool};
 use super::sets::enter_selection;
@@ -78,7 +78,7 @@ pub fn find_false_part(
             if *binder == Binder::Forall || *binder == Binder::Exists && is_action =>
         {
             let (sets, mut parts) = (evaluate_bounds(bounds, environment)?, Vec::new());
-            visit_bindings(bounds, &sets, environment, &mut |inner| {
+            visit_quantifier_bindings(bounds, &sets, environment, &mut |inner| {
                 if evaluate_bool(body, inner)? {
                     return Ok(false);
                 }

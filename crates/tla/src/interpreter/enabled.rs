@@ -1,9 +1,10 @@
 //! Actions as predicates.
 
-use super::actions::{complete_state, solve_formula};
+use super::actions::{complete_state, has_solution, visit_middle_states};
 use super::environment::{Context, Referent, StateView, search_local};
 use super::evaluator::Environment;
-use crate::{Builtin, Diagnostic, Expr, ExprKind, Level, Result};
+use super::expressions::evaluate_bool;
+use crate::{Builtin, Expr, ExprKind, Level, Result};
 
 /// `operands` are those of `Builtin::Enabled`.
 pub fn is_enabled(operands: &[Expr], environment: Environment) -> Result<bool> {
@@ -17,42 +18,24 @@ pub fn is_enabled(operands: &[Expr], environment: Environment) -> Result<bool> {
     }
     let context = Context {
         is_existential: true,
+        is_under_enabled: true,
         instance: operands.get(1).map(Expr::get_index),
         ..evaluator.create_context(environment.context.current, StateView::Partial(None))
     };
-    solve_formula(
-        &operands[0],
-        environment.with_context(&context),
-        &mut |_| Ok(true),
-    )
+    has_solution(&operands[0], environment.with_context(&context))
 }
 
-/// Whether `action` holds, without assigning a variable of the next state.
-pub fn is_step_possible(action: &Expr, environment: Environment) -> Result<bool> {
-    if (environment.evaluator.specification).has_unmapped_variables(environment.context.instance) {
-        return Err(Diagnostic::unsupported(None, Builtin::MAPPED_COMPOSITION));
-    }
-    let primed = environment.context.prime();
-    let variables = 0..environment.evaluator.specification.variables.len();
-    let Context { current, next, .. } = *environment.context;
-    let mut unassigned = Vec::new();
-    for variable in variables {
-        match environment.with_context(&primed).read_variable(variable) {
-            Err(error) if next.is_unassigned(variable) => unassigned.push((variable, error)),
-            result => _ = result?,
-        }
-    }
-    let context = environment.evaluator.create_context(current, next);
-    solve_formula(
-        action,
+/// Whether the composition of `operands` holds. The right operand is a condition.
+pub fn is_step_possible(operands: &[Expr], environment: Environment) -> Result<bool> {
+    let context = Context {
+        is_existential: true,
+        kept_variables: &[],
+        ..*environment.context
+    };
+    visit_middle_states(
+        &operands[0],
         environment.with_context(&context),
-        &mut |solved| match unassigned
-            .iter()
-            .find(|it| !solved.next.is_unassigned(it.0))
-        {
-            Some((_, error)) => Err(error.clone()),
-            None => Ok(true),
-        },
+        &mut |it| evaluate_bool(&operands[1], environment.with_context(it)),
     )
 }
 

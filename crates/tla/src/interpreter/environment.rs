@@ -154,6 +154,8 @@ pub struct Assignment<'a> {
 pub enum StateView<'a> {
     Absent,
     Complete(&'a [Value]),
+    /// The state between the operands of `\cdot`, in which a variable may have no value.
+    Intermediate(&'a [Option<Value>]),
     /// The state that an initial predicate or an action is constructing.
     Partial(Option<&'a Assignment<'a>>),
 }
@@ -167,6 +169,7 @@ impl<'a> StateView<'a> {
         match self {
             Self::Absent => None,
             Self::Complete(values) => Some(&values[variable]),
+            Self::Intermediate(values) => values[variable].as_ref(),
             Self::Partial(newest) => std::iter::successors(newest, |it| it.previous)
                 .find(|it| it.variable == variable)
                 .map(|it| &it.value),
@@ -185,6 +188,10 @@ pub struct Context<'a> {
     pub instance: Option<usize>,
     /// Only one solution is sought, so a condition without primes short-circuits.
     pub is_existential: bool,
+    /// The step is that of an `ENABLED`, whose action may leave variables unassigned.
+    pub is_under_enabled: bool,
+    /// By variable, whether it was assigned before an enclosing composition. Empty outside of those.
+    pub kept_variables: &'a [bool],
 }
 
 impl<'a> Context<'a> {

@@ -78,6 +78,8 @@ impl<'a> ReferenceEvaluator<'a> {
             id,
             instance: None,
             is_existential: false,
+            is_under_enabled: false,
+            kept_variables: &[],
         }
     }
 
@@ -149,6 +151,9 @@ impl<'a> Environment<'a> {
             let prime = if self.context.is_primed() { "'" } else { "" };
             let reason = match state {
                 StateView::Partial(_) => "is read before it is assigned",
+                StateView::Intermediate(_) => {
+                    "is read by the right operand of `\\cdot`, but the left one does not assign it"
+                }
                 _ => "cannot be used in this formula",
             };
             Diagnostic::invalid(None, format!("{name}{prime} {reason}"))

@@ -327,7 +327,7 @@ fn evaluate_builtin(
                 _ => get_value(&operands[0]),
             };
         }
-        (Builtin::Compose, _) => is_step_possible(expression, environment)?,
+        (Builtin::Compose, _) => is_step_possible(operands, environment)?,
         (
             Builtin::Always
             | Builtin::Eventually

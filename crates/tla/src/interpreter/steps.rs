@@ -7,7 +7,7 @@ use std::slice;
 
 use super::Interpreter;
 use super::actions::{complete_state, solve_conjuncts, solve_formula};
-use super::binders::{evaluate_bounds, visit_bindings};
+use super::binders::{evaluate_bounds, visit_quantifier_bindings};
 use super::evaluator::Environment;
 use super::expressions::{evaluate, test_any};
 use super::sets::{estimate_size, is_symbolic};
@@ -136,7 +136,7 @@ pub fn visit_steps(
     let label = match &formula.kind {
         ExprKind::Binder(_, bounds, _) => {
             let sets = evaluate_bounds(bounds, environment)?;
-            return visit_bindings(bounds, &sets, environment, &mut |inner| {
+            return visit_quantifier_bindings(bounds, &sets, environment, &mut |inner| {
                 visit_parts(label, inner)
             });
         }

@@ -1,6 +1,7 @@
 //! `UNCHANGED` and the subscripts of actions.
 
 use super::actions::{Continuation, assign_variable};
+use super::environment::StateView;
 use super::evaluator::Environment;
 use super::expressions::{evaluate, evaluate_primed, is_unchanged, test_any};
 use crate::{Builtin, Expr, ExprKind, Result, VariableId};
@@ -15,6 +16,12 @@ pub fn solve_unchanged(
         _ if let Some(variable) = environment.find_next_variable(expression)
             && context.next.is_unassigned(variable) =>
         {
+            // A variable without a value in an intermediate state may have any value there.
+            if let StateView::Intermediate(values) = context.current
+                && values.get(variable) == Some(&None)
+            {
+                return proceed(context);
+            }
             assign_variable(
                 variable,
                 evaluate(expression, environment)?,
@@ -64,7 +71,7 @@ fn validate_components(subscript: &Expr, environment: Environment) -> Result<()>
         }
         _ => (environment.enter_expansion(subscript, validate_components)).unwrap_or_else(|| {
             evaluate(subscript, environment)?;
-            if !environment.context.is_existential {
+            if !environment.context.is_under_enabled {
                 evaluate_primed(subscript, environment)?;
             }
             Ok(())
@@ -93,7 +100,7 @@ fn has_changing_component(subscript: &Expr, environment: Environment) -> Result<
             && next.is_unassigned(variable)
             && find_current_variable(subscript, environment)? == Some(variable) =>
         {
-            Ok(true)
+            environment.read_variable(variable).map(|_| true)
         }
         ExprKind::Builtin(Builtin::Tuple, elements) => {
             test_any(elements, |it| has_changing_component(it, environment))

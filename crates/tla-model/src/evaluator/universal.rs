@@ -1,0 +1,139 @@
+//! The order in which TLC visits the bindings of a universal quantifier in an action: the first
+//! binding, and then the others from the last to the second.
+
+use smallvec::SmallVec;
+
+use super::Evaluator;
+use super::binders::{Bounds, evaluate_first_bound};
+use super::branches::{confirm, record_hit, run_branches, run_element_branches, test_nested};
+use super::speculation::Optimization;
+use crate::code::{Node, NodeKind};
+use crate::fault::Fallible;
+use crate::value::Value;
+
+/// The bindings of a guard have nested forks with at most this many branches.
+const MAX_BRANCH_COUNT: usize = 1 << 10;
+
+type Test<'a> = &'a dyn Fn(&mut Evaluator, &Node) -> Fallible<bool>;
+
+/// A universal quantifier with the values of all of its bounds.
+pub(super) struct Universal<'a> {
+    bounds: &'a Bounds,
+    sets: SmallVec<[Value; 2]>,
+    pub body: &'a Node,
+}
+
+impl<'a> Universal<'a> {
+    /// `bounds` and `body` are the fields of the quantifier's node. The sets stay lazy.
+    pub fn evaluate_bounds(
+        evaluator: &mut Evaluator,
+        bounds: &'a Bounds,
+        mut body: &'a Node,
+    ) -> Fallible<Self> {
+        let mut sets = SmallVec::from_elem(evaluate_first_bound(evaluator, bounds)?, 1);
+        for (_, set) in &bounds[1..] {
+            let NodeKind::Binder(_, _, inner) = &body.kind else {
+                unreachable!("each further bound has a nested quantifier");
+            };
+            body = inner;
+            sets.push(evaluator.evaluate_lazily(set)?);
+        }
+        Ok(Self { bounds, sets, body })
+    }
+
+    /// Reads the lazy sets, and returns the number of bindings.
+    pub fn force_sets(&mut self, evaluator: &mut Evaluator) -> Fallible<usize> {
+        let mut binding_count = 1usize;
+        for set in &mut self.sets {
+            *set = evaluator.reader.force_value(*set)?;
+            let length = evaluator.get_store().get_elements(*set)?.len();
+            binding_count = binding_count.saturating_mul(length);
+        }
+        Ok(binding_count)
+    }
+
+    /// Runs `visit` with the binding that has `position` in TLC's order. The sets must be forced.
+    pub fn bind_position<T>(
+        &self,
+        evaluator: &mut Evaluator,
+        position: usize,
+        visit: impl FnOnce(&mut Evaluator) -> T,
+    ) -> T {
+        let mut saved = SmallVec::<[Value; 2]>::new();
+        let mut distance_from_end = position.checked_sub(1);
+        for (&(register, _), &set) in self.bounds.iter().zip(&self.sets).rev() {
+            let elements = evaluator.get_store().get_items(set);
+            let length = elements.len();
+            let element = elements[distance_from_end.map_or(0, |it| length - 1 - it % length)];
+            distance_from_end = distance_from_end.map(|it| it / length);
+            let content = &mut evaluator.registers[register].0;
+            saved.push(std::mem::replace(content, element));
+        }
+        let result = visit(evaluator);
+        for (&(register, _), value) in self.bounds.iter().rev().zip(saved) {
+            evaluator.registers[register].0 = value;
+        }
+        result
+    }
+
+    /// Whether `test` holds for the body with every binding.
+    pub fn test_bindings(mut self, evaluator: &mut Evaluator, test: Test) -> Fallible<bool> {
+        // The order matters only if a binding has an error, and any order reads less of a lazy set.
+        if evaluator.reader.recorder.is_recording() && self.sets.iter().any(|it| it.is_lazy()) {
+            let find_exception =
+                |it: &mut Evaluator| test_nested(it, |it| self.record_exceptions(it, 0, test));
+            match evaluator.run_speculation(Optimization::AbsentValues, find_exception) {
+                None => {}
+                Some(Err(fault)) if evaluator.is_recoverable(fault) => {}
+                Some(has_exception) => return Ok(!has_exception?),
+            }
+        }
+        let lazy_sets = self.sets.clone();
+        let has_exception = test_nested(evaluator, |evaluator| {
+            self.sets.clone_from(&lazy_sets);
+            let binding_count = self.force_sets(evaluator)?;
+            self.confirm_positions(evaluator, 0..binding_count, test)
+        });
+        Ok(!has_exception?)
+    }
+
+    /// Tests every binding of the bounds from `bound_index` on, and records a hit for each false one.
+    fn record_exceptions(
+        &self,
+        evaluator: &mut Evaluator,
+        bound_index: usize,
+        test: Test,
+    ) -> Fallible<()> {
+        let Some(&(register, _)) = self.bounds.get(bound_index) else {
+            if !test(evaluator, self.body)? {
+                record_hit(evaluator);
+            }
+            return Ok(());
+        };
+        let set = self.sets[bound_index];
+        run_element_branches(evaluator, set, &mut |evaluator, element| {
+            evaluator.bind_register(register, element, |evaluator| {
+                self.record_exceptions(evaluator, bound_index + 1, test)
+            })
+        })
+    }
+
+    /// Fails with `Fault::Refuted` at the first of `positions` whose binding is false.
+    fn confirm_positions(
+        &self,
+        evaluator: &mut Evaluator,
+        positions: std::ops::Range<usize>,
+        test: Test,
+    ) -> Fallible<()> {
+        let chunk_size = positions.len().div_ceil(MAX_BRANCH_COUNT).max(1);
+        let branch_count = positions.len().div_ceil(chunk_size);
+        run_branches(evaluator, branch_count, |evaluator, index| {
+            let start = positions.start + index * chunk_size;
+            if chunk_size > 1 {
+                let end = start.saturating_add(chunk_size).min(positions.end);
+                return self.confirm_positions(evaluator, start..end, test);
+            }
+            confirm(self.bind_position(evaluator, start, |it| test(it, self.body))?)
+        })
+    }
+}

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use crate::limits::grow_stack;
-use crate::{Builtin, Definition, Expr, ExprKind, LocalId, Pattern};
+use crate::{Builtin, Definition, Expr, ExprKind, LocalId, Pattern, Span};
 
 /// Replaces each of `locals` by the corresponding one of `replacements`. The locals that `expression`
 /// binds get new ids, so none captures a local of a replacement or of another copy of `expression`.
@@ -89,6 +89,23 @@ pub(crate) fn push_let_inward(mut definitions: Vec<(LocalId, Definition)>, mut b
         }
     });
     body
+}
+
+/// Returns `LET definitions IN body` with the definition at `index`, which is not recursive, inlined.
+pub(crate) fn inline_let_definition(
+    definitions: &[(LocalId, Definition)],
+    index: usize,
+    body: &Expr,
+    span: Span,
+) -> Expr {
+    let mut others = definitions.to_vec();
+    let (local, definition) = others.remove(index);
+    let operator = ExprKind::Lambda(definition.parameters, definition.body.into());
+    let operator = [Expr::new(operator, span)];
+    let mut result = Expr::new(ExprKind::Let(others, body.clone().into()), span);
+    // The other definitions keep their ids, because `operator` may refer to them.
+    result.visit_children_mut(|child| *child = substitute_locals(child, &[local], &operator));
+    result
 }
 
 /// Replaces calls of definitions that only rename a variable, a value or a native operator.

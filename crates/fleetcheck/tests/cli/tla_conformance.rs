@@ -119,9 +119,13 @@ fn a_composition_leaves_the_same_variables_unassigned_as_in_tlc() {
 }
 
 #[test]
-#[should_panic(expected = "got verified")]
-fn known_issue_an_override_keeps_its_mapping_under_the_enabled_of_an_instance() {
+fn an_override_keeps_its_mapping_under_the_enabled_of_an_instance() {
     check_cases("overridden_instances.txt");
+}
+
+#[test]
+fn generated_combinations_of_instances_and_enabled_have_the_values_of_tlc() {
+    check_cases("generated_instances.txt");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Compiles references to operators: by inlining them or, if they are recursive, as calls.
 
 use std::cell::RefCell;
+use std::slice;
 
 use fleetcheck_tla::{
     Binder, Bound, Builtin, DefinitionId, Diagnostic, Expr, ExprKind, Level, Result,
@@ -402,11 +403,15 @@ fn compile_argument<'a>(
     context: Context,
 ) -> Result<(Code, ArgumentKind)> {
     let mut code = compiler.compile_expression(argument.body, &argument.environment, context)?;
-    let Facts {
-        has_primes,
-        reads_state,
-        ..
-    } = code.facts;
+    // A variable that an instance replaces by a constant has a prime only under its `ENABLED`.
+    let has_primes = code.facts.has_primes
+        || usage.is_under_enabled
+            && !context.is_primed
+            && (compiler
+                .dependencies
+                .analyze_operators(slice::from_ref(argument)))
+            .has_primes;
+    let reads_state = code.facts.reads_state;
     let is_passed_by_name = !context.is_primed
         && (usage.is_under_enabled && has_primes
             || usage.is_under_composition && (has_primes || reads_state));

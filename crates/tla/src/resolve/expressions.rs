@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 
-use super::instance_copies::prevent_capture;
 use super::references::resolve_reference;
 use super::scope::Scope;
 use super::{Resolver, instances};
@@ -75,9 +74,7 @@ fn resolve_syntax<'a>(
         SyntaxKind::Let(units, body) => {
             let definitions = resolve_let_units(resolver, scope, units)?;
             let body = resolve_expression(resolver, scope, body)?;
-            let mut expression = Expr::new(ExprKind::Let(definitions, body.into()), span);
-            prevent_capture(resolver, scope.instance, &mut expression)?;
-            return Ok(expression);
+            ExprKind::Let(definitions, body.into())
         }
         SyntaxKind::Case(arms, other) => {
             let mut resolve = |syntax| resolve_expression(resolver, scope, syntax);

@@ -1,320 +1,339 @@
-//! Keeps the `ENABLED` of an instance from capturing the variables of an argument from outside.
+//! Keeps the `ENABLED` of an instance from capturing the variables of another call of that instance.
 //!
 //! In `G!Can(G!Increment)`, the `ENABLED` in `Can` ranges over the variables of `G`, but those of the
-//! argument are substituted already. Both have the number of `G`, so the call gets a copy of `Can` with
-//! new instance numbers, as if it came from a second `INSTANCE` statement.
+//! argument are substituted already. Both have the number of `G`, so the outer call gets a copy of `Can`
+//! with new instance numbers, as if it came from a second `INSTANCE` statement.
+//!
+//! An instance is *active* in its own definitions, and *foreign* elsewhere if it substitutes variables.
+//! A call that enters a foreign instance can evaluate a second such call in two ways: through an
+//! argument, or through a definition outside the instance, as after an override. Either makes it a copy.
+//! One call can also be evaluated within itself, so an operator that contains it is copied or inlined
+//! wherever its arguments may hold the variables of a foreign instance.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::slice;
+use std::collections::{HashMap, HashSet};
 
 use super::Resolver;
+use super::instance_uses::{InstanceUses, get_instance_operand_index};
 use crate::limits::{EXPANSION_LIMIT, grow_stack};
-use crate::rewrite::substitute_locals;
+use crate::rewrite::{inline_let_definition, substitute_locals};
 use crate::specification::ModuleInstance;
-use crate::{Builtin, Definition, DefinitionId, Diagnostic, Expr, ExprKind, Result, Span};
+use crate::{Definition, DefinitionId, Diagnostic, Expr, ExprKind, Level, LocalId, Result, Span};
 
-/// What some expressions contain, directly or through calls.
-#[derive(Default)]
-struct Reachable {
-    /// The callers of each definition.
-    callers: HashMap<DefinitionId, Vec<DefinitionId>>,
-    /// The definitions that contain an instance number, each with that number.
-    instance_uses: Vec<(DefinitionId, usize)>,
-    /// The instances of the `Builtin::MappedVariable` nodes outside `ENABLED`, `WF` and `SF`.
-    variable_instances: HashSet<usize>,
-    /// The instances over whose variables an `ENABLED`, `WF` or `SF` of a local ranges.
-    binding_instances: HashSet<usize>,
-}
-
-/// Separates the instances in `node`, a call or a `LET` that is written in the instance `site`.
-pub fn prevent_capture(
+/// Separates the instances in `formulas` and in all that they call. The overrides must be applied.
+pub fn separate_instances<'e>(
     resolver: &mut Resolver,
-    site: Option<usize>,
-    node: &mut Expr,
+    formulas: impl Iterator<Item = &'e mut Expr>,
 ) -> Result<()> {
-    let specification = &*resolver.specification;
-    let enclosing = Vec::from_iter(specification.list_enclosing_instances(site));
-    // Where a call enters an instance, a local or an overridden definition may stand for any variable.
-    if let ExprKind::Call(id, arguments) = &node.kind
-        && (specification.list_enclosing_instances(resolver.origins[*id].instance))
-            .any(|it| is_foreign(resolver, &enclosing, it))
-    {
-        let has_unknown_argument = (arguments.iter())
-            .any(|it| it.contains_node(&|node| is_unknown_local(resolver, node)))
-            || (collect_reachable(resolver, arguments).callers.keys())
-                .any(|&id| is_overridden(resolver, id));
-        redirect_call(resolver, &enclosing, node, has_unknown_argument)?;
-    }
-    match resolver.copied_instances.is_empty() {
-        true => Ok(()),
-        false => separate_copies(resolver, &enclosing, node),
-    }
-}
-
-/// Whether `node` refers to a parameter or a `LET` definition.
-fn is_unknown_local(resolver: &Resolver, node: &Expr) -> bool {
-    matches!(node.kind, ExprKind::Local(local, _) if !resolver.bound_variables.contains(&local))
-}
-
-/// Whether the configuration may replace the body of definition `id`, which happens after resolution.
-fn is_overridden(resolver: &Resolver, id: DefinitionId) -> bool {
-    let name = resolver.specification.definitions[id].name.as_str();
-    (resolver.config.overrides.iter()).any(|it| it.name.text.rsplit('!').next() == Some(name))
-}
-
-/// Whether `instance` substitutes variables and is none of the `enclosing` ones.
-fn is_foreign(resolver: &Resolver, enclosing: &[usize], instance: usize) -> bool {
-    resolver.specification.instances[instance].has_mapped_variables
-        && !enclosing.contains(&instance)
-}
-
-/// If `node` is a call whose callee may capture a variable of an argument, redirects it to a copy.
-fn redirect_call(
-    resolver: &mut Resolver,
-    enclosing: &[usize],
-    node: &mut Expr,
-    has_unknown_argument: bool,
-) -> Result<()> {
-    let ExprKind::Call(id, arguments) = &mut node.kind else {
+    let instances = &resolver.specification.instances;
+    if !instances.iter().any(|it| it.has_mapped_variables) {
         return Ok(());
+    }
+    let mut separator = Separator {
+        resolver,
+        uses: InstanceUses::default(),
+        visited: HashSet::new(),
+        new_bodies: Vec::new(),
+        pending_clones: HashMap::new(),
+        inlined_node_count: 0,
     };
-    let mut variable_instances = collect_reachable(resolver, arguments).variable_instances;
-    variable_instances.retain(|&it| is_foreign(resolver, enclosing, it));
-    if !has_unknown_argument && variable_instances.is_empty() {
-        return Ok(());
+    for formula in formulas {
+        separator.separate_node(formula, &[], &mut HashSet::new())?;
     }
-    let callee = Expr::new(ExprKind::Call(*id, Vec::new()), node.span);
-    let reachable = collect_reachable(resolver, &[callee]);
-    if reachable.binding_instances.iter().any(|it| {
-        has_unknown_argument && is_foreign(resolver, enclosing, *it)
-            || variable_instances.contains(it)
-    }) {
-        *id = copy_definitions(resolver, &reachable, enclosing, node.span)?[id];
+    for (id, body) in separator.new_bodies {
+        resolver.specification.definitions[id].body = body;
     }
     Ok(())
 }
 
-/// Handles a copy that occurs in its own argument, as in `F(F(A))` with `F(A) == G!Can(A)`. If `F` is an
-/// operator argument or a `LET` definition of `node`, that needs the expansion of `node`.
-fn separate_copies(resolver: &mut Resolver, enclosing: &[usize], node: &mut Expr) -> Result<()> {
-    redirect_call(resolver, enclosing, node, false)?;
-    if expand_node(resolver, node).is_none() {
-        return Ok(());
-    }
-    let (mut expansion, definition_count) = (node.clone(), resolver.origins.len());
-    expand_tree(resolver, enclosing.to_vec(), &mut expansion, &mut 0)?;
-    if resolver.origins.len() > definition_count {
-        *node = expansion;
-    }
-    Ok(())
+struct Separator<'r, 'a> {
+    resolver: &'r mut Resolver<'a>,
+    uses: InstanceUses,
+    /// The definitions that are separated for arguments without variables of a foreign instance.
+    visited: HashSet<DefinitionId>,
+    /// Are applied at the end, so that each copy starts from an unchanged body.
+    new_bodies: Vec<(DefinitionId, Expr)>,
+    /// The clones that are being separated, by their original. A recursive call refers to them.
+    pending_clones: HashMap<DefinitionId, DefinitionId>,
+    inlined_node_count: usize,
 }
 
-/// Expands each node of `root`, and then redirects its calls, innermost first. Adds to `node_count`.
-fn expand_tree(
-    resolver: &mut Resolver,
-    mut enclosing: Vec<usize>,
-    root: &mut Expr,
-    node_count: &mut usize,
-) -> Result<()> {
-    while let Some(expansion) = expand_node(resolver, root) {
-        *node_count += expansion.count_nodes().saturating_sub(root.count_nodes());
-        if *node_count > EXPANSION_LIMIT {
-            let feature = format!(
-                "expanding more than {EXPANSION_LIMIT} expressions around the ENABLED of an instance"
-            );
-            return Err(Diagnostic::unsupported(root.span, feature));
+impl Separator<'_, '_> {
+    /// `tainted` has the locals that may hold a variable of a foreign instance.
+    fn separate_node(
+        &mut self,
+        node: &mut Expr,
+        active: &[usize],
+        tainted: &mut HashSet<LocalId>,
+    ) -> Result<()> {
+        let mut active = active.to_vec();
+        while let Some(expansion) = self.inline_operator(node, &mut active)? {
+            self.inlined_node_count += expansion.count_nodes().saturating_sub(node.count_nodes());
+            if self.inlined_node_count > EXPANSION_LIMIT {
+                let feature = format!(
+                    "expanding more than {EXPANSION_LIMIT} expressions around the ENABLED of an instance"
+                );
+                return Err(Diagnostic::unsupported(node.span, feature));
+            }
+            *node = expansion;
         }
-        if let ExprKind::Call(id, _) = root.kind {
-            let instance = resolver.origins[id].instance;
-            enclosing.extend(resolver.specification.list_enclosing_instances(instance));
-        }
-        *root = expansion;
-    }
-    let mut children = Vec::new();
-    root.visit_children_mut(|child| children.push(child));
-    for child in children {
-        grow_stack(|| expand_tree(resolver, enclosing.clone(), child, node_count))?;
-    }
-    redirect_call(resolver, &enclosing, root, false)
-}
-
-/// Whether a `LET` definition in `root` has parameters or occurs in an argument.
-fn passes_local_definition(root: &Expr) -> bool {
-    root.contains_node(&|node| {
-        let ExprKind::Let(definitions, _) = &node.kind else {
-            return false;
-        };
-        let is_defined = |it: &Expr| matches!(it.kind, ExprKind::Local(id, _) if definitions.iter().any(|it| it.0 == id));
-        definitions.iter().any(|it| !it.1.parameters.is_empty())
-            || node.contains_node(&|it| match &it.kind {
-                ExprKind::Call(_, arguments) | ExprKind::Local(_, arguments) => {
-                    arguments.iter().any(|it| it.contains_node(&is_defined))
+        match &mut node.kind {
+            ExprKind::Call(id, arguments) => {
+                let callee = Expr::new(ExprKind::Call(*id, Vec::new()), node.span);
+                let is_exposed = (arguments.iter()).any(|it| self.is_tainted(it, &active, tainted))
+                    && self.can_capture(&callee, &active);
+                *id = self.separate_callee(*id, is_exposed, &active, node.span)?;
+            }
+            ExprKind::Lambda(parameters, _) => tainted.extend(&*parameters),
+            ExprKind::Let(definitions, _) => {
+                tainted.extend(definitions.iter().flat_map(|it| &it.1.parameters));
+                if (definitions.iter()).any(|it| self.is_tainted(&it.1.body, &active, tainted)) {
+                    tainted.extend(definitions.iter().map(|it| it.0));
                 }
-                _ => false,
-            })
-    })
-}
-
-/// If an operator argument or a `LET` definition of `node` can capture its own variables, returns `node`
-/// with that one substituted.
-fn expand_node(resolver: &Resolver, node: &Expr) -> Option<Expr> {
-    let captures_itself = |expression: &Expr| {
-        let reachable = collect_reachable(resolver, slice::from_ref(expression));
-        (reachable
-            .binding_instances
-            .intersection(&reachable.variable_instances))
-        .any(|it| resolver.copied_instances.contains(it))
-    };
-    let has_capturing_operator = |arguments: &[Expr]| {
-        (arguments.iter()).any(|it| matches!(it.kind, ExprKind::Lambda(..)) && captures_itself(it))
-    };
-    match &node.kind {
-        ExprKind::Call(id, arguments) => {
-            let callee = &resolver.specification.definitions[*id];
-            (!callee.is_recursive
-                && !is_overridden(resolver, *id)
-                && has_capturing_operator(arguments))
-            .then(|| substitute_locals(&callee.body, &callee.parameters, arguments))
-        }
-        ExprKind::Let(definitions, body) => {
-            let index = definitions.iter().position(|(local, definition)| {
-                let is_capturing_call = |it: &Expr| {
-                    matches!(&it.kind, ExprKind::Local(id, arguments)
-                        if id == local && has_capturing_operator(arguments))
-                };
-                !definition.is_recursive
-                    && (captures_itself(&definition.body) || node.contains_node(&is_capturing_call))
-            })?;
-            if !passes_local_definition(node) {
-                return None;
             }
-            let mut others = definitions.clone();
-            let (
-                local,
-                Definition {
-                    parameters,
-                    body: value,
-                    ..
-                },
-            ) = others.remove(index);
-            let operator = Expr::new(ExprKind::Lambda(parameters, value.into()), node.span);
-            let rest = Expr::new(ExprKind::Let(others, body.clone()), node.span);
-            Some(substitute_locals(&rest, &[local], &[operator]))
+            _ => {}
         }
-        _ => None,
-    }
-}
-
-/// Returns the index of the operand of `builtin` that is an instance number, if that is present.
-fn get_instance_operand_index(builtin: Builtin) -> Option<usize> {
-    match builtin {
-        Builtin::Enabled | Builtin::MappedVariable => Some(1),
-        Builtin::WeakFairness | Builtin::StrongFairness => Some(2),
-        _ => None,
-    }
-}
-
-fn collect_reachable(resolver: &Resolver, roots: &[Expr]) -> Reachable {
-    let specification = &*resolver.specification;
-    let mut reachable = Reachable::default();
-    let mut visited = HashSet::new();
-    let mut pending = Vec::from_iter(roots.iter().map(|root| (None, false, root)));
-    while let Some((owner, mut is_under_enabled, node)) = pending.pop() {
-        if let ExprKind::Call(id, _) = node.kind {
-            reachable.callers.entry(id).or_default().extend(owner);
-            if visited.insert((id, is_under_enabled)) {
-                pending.push((
-                    Some(id),
-                    is_under_enabled,
-                    &specification.definitions[id].body,
-                ));
+        let is_call = matches!(node.kind, ExprKind::Call(..) | ExprKind::Local(..));
+        let mut children = Vec::new();
+        node.visit_children_mut(|child| children.push(child));
+        for child in children {
+            if is_call && self.is_capturing_operator(child, &active) {
+                self.protect_operator(child, &active);
             }
-        } else if let ExprKind::Builtin(builtin, operands) = &node.kind
-            && let Some(index) = get_instance_operand_index(*builtin)
-            && let Some(instance) = operands.get(index).map(Expr::get_index)
+            grow_stack(|| self.separate_node(child, &active, tainted))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the definition that replaces the callee `id`. `is_exposed` tells whether that may
+    /// capture a variable of an argument.
+    fn separate_callee(
+        &mut self,
+        mut id: DefinitionId,
+        is_exposed: bool,
+        active: &[usize],
+        span: Span,
+    ) -> Result<DefinitionId> {
+        let entered = self.list_entered_instances(id, active);
+        if is_exposed || (entered.iter()).any(|&it| self.uses.is_reentrant(self.resolver, id, it)) {
+            id = copy_instances(self.resolver, id, &entered, span)?;
+        }
+        if !is_exposed {
+            if self.visited.insert(id) {
+                self.separate_definition(id, HashSet::new())?;
+            }
+            return Ok(id);
+        }
+        if let Some(&clone) = self.pending_clones.get(&id) {
+            return Ok(clone);
+        }
+        let clone = clone_definition(self.resolver, id, span)?;
+        let parameters = &self.resolver.specification.definitions[id].parameters;
+        self.pending_clones.insert(id, clone);
+        self.separate_definition(clone, parameters.iter().copied().collect())?;
+        self.pending_clones.remove(&id);
+        Ok(clone)
+    }
+
+    fn separate_definition(
+        &mut self,
+        id: DefinitionId,
+        mut tainted: HashSet<LocalId>,
+    ) -> Result<()> {
+        let mut body = self.resolver.specification.definitions[id].body.clone();
+        let active = self.list_entered_instances(id, &[]);
+        grow_stack(|| self.separate_node(&mut body, &active, &mut tainted))?;
+        self.new_bodies.push((id, body));
+        Ok(())
+    }
+
+    /// Inlines an operator argument or a `LET` operator of `node` that may capture a variable, so that
+    /// each of its applications is a call of its own. Adds the instances that this enters to `active`.
+    fn inline_operator(&mut self, node: &Expr, active: &mut Vec<usize>) -> Result<Option<Expr>> {
+        match &node.kind {
+            ExprKind::Call(id, arguments)
+                if !self.resolver.specification.definitions[*id].is_recursive
+                    && (arguments.iter()).any(|it| self.is_capturing_operator(it, active)) =>
+            {
+                let entered = self.list_entered_instances(*id, active);
+                let id = copy_instances(self.resolver, *id, &entered, node.span)?;
+                active.extend(self.list_entered_instances(id, active));
+                let callee = &self.resolver.specification.definitions[id];
+                let body = substitute_locals(&callee.body, &callee.parameters, arguments);
+                Ok(Some(body))
+            }
+            ExprKind::Let(definitions, body) if self.can_capture(node, active) => {
+                let index = definitions.iter().position(|(local, definition)| {
+                    let has_operator_argument = |it: &Expr| {
+                        matches!(&it.kind, ExprKind::Local(id, arguments) if id == local
+                            && arguments.iter().any(|it| matches!(it.kind, ExprKind::Lambda(..))))
+                    };
+                    !definition.is_recursive
+                        && !definition.parameters.is_empty()
+                        && (self.can_capture(&definition.body, active)
+                            || node.contains_node(&has_operator_argument))
+                });
+                Ok(index.map(|index| inline_let_definition(definitions, index, body, node.span)))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// The `operator` argument of a recursive operator cannot be inlined. If it may capture its own
+    /// variables, this makes it recursive too, so that an action cannot pass through it to `ENABLED`.
+    fn protect_operator(&mut self, operator: &mut Expr, active: &[usize]) {
+        let uses = self.uses.collect_uses(self.resolver, operator);
+        let mut instances = uses.binders.intersection(&uses.variables);
+        if instances.any(|&it| self.is_foreign(it, active))
+            && let ExprKind::Lambda(parameters, body) = &mut operator.kind
         {
-            (reachable.instance_uses).extend(owner.map(|id| (id, instance)));
-            if *builtin != Builtin::MappedVariable {
-                is_under_enabled = true;
-                if node.contains_node(&|it| is_unknown_local(resolver, it)) {
-                    let instances = specification.list_enclosing_instances(Some(instance));
-                    reachable.binding_instances.extend(instances);
-                }
-            } else if !is_under_enabled {
-                reachable.variable_instances.insert(instance);
-            }
+            let (local, span) = (self.resolver.create_local("LAMBDA"), body.span);
+            let definition = Definition {
+                name: "LAMBDA".to_owned(),
+                span,
+                parameters: parameters.clone(),
+                body: (**body).clone(),
+                is_recursive: true,
+                level: Level::Constant,
+            };
+            parameters.fill_with(|| self.resolver.create_local("_"));
+            let arguments =
+                (parameters.iter()).map(|&it| Expr::new(ExprKind::Local(it, vec![]), span));
+            let call = Expr::new(ExprKind::Local(local, arguments.collect()), span);
+            body.kind = ExprKind::Let(vec![(local, definition)], call.into());
         }
-        node.visit_children(|child| pending.push((owner, is_under_enabled, child)));
     }
-    reachable
+
+    fn is_foreign(&self, instance: usize, active: &[usize]) -> bool {
+        self.resolver.specification.instances[instance].has_mapped_variables
+            && !active.contains(&instance)
+    }
+
+    /// Lists the foreign instances that contain definition `id`.
+    fn list_entered_instances(&self, id: DefinitionId, active: &[usize]) -> Vec<usize> {
+        let instance = self.resolver.origins[id].instance;
+        let enclosing = self
+            .resolver
+            .specification
+            .list_enclosing_instances(instance);
+        enclosing
+            .filter(|&it| self.is_foreign(it, active))
+            .collect()
+    }
+
+    /// Whether `node` may apply the `ENABLED` of a foreign instance to an argument.
+    fn can_capture(&mut self, node: &Expr, active: &[usize]) -> bool {
+        let uses = self.uses.collect_uses(self.resolver, node);
+        uses.binders.iter().any(|&it| self.is_foreign(it, active))
+    }
+
+    fn is_capturing_operator(&mut self, argument: &Expr, active: &[usize]) -> bool {
+        matches!(argument.kind, ExprKind::Lambda(..)) && self.can_capture(argument, active)
+    }
+
+    /// Whether `node` may hold a variable of a foreign instance.
+    fn is_tainted(&mut self, node: &Expr, active: &[usize], tainted: &HashSet<LocalId>) -> bool {
+        let uses = self.uses.collect_uses(self.resolver, node);
+        uses.variables.iter().any(|&it| self.is_foreign(it, active))
+            || node.contains_node(
+                &|it| matches!(it.kind, ExprKind::Local(local, _) if tainted.contains(&local)),
+            )
+    }
 }
 
-/// Copies the `reachable` definitions that depend on an instance other than the `enclosing` ones, and
-/// gives those instances new numbers. Returns the id of each copy, by the id of its original.
-fn copy_definitions(
+/// Appends a copy of definition `id`, for the call at `span`.
+fn clone_definition(resolver: &mut Resolver, id: DefinitionId, span: Span) -> Result<DefinitionId> {
+    resolver.check_definition_count(span)?;
+    let definitions = &mut resolver.specification.definitions;
+    definitions.push(definitions[id].clone());
+    resolver.origins.push(resolver.origins[id].clone());
+    Ok(definitions.len() - 1)
+}
+
+/// Returns a copy of definition `id` in which the instances `entered`, and those within them, have new
+/// numbers. Returns `id` if it lies in none of them.
+fn copy_instances(
     resolver: &mut Resolver,
-    reachable: &Reachable,
-    enclosing: &[usize],
+    id: DefinitionId,
+    entered: &[usize],
     span: Span,
-) -> Result<HashMap<DefinitionId, DefinitionId>> {
-    let uses = reachable.instance_uses.iter();
-    let mut pending = Vec::from_iter(uses.filter(|it| !enclosing.contains(&it.1)).map(|it| it.0));
-    let mut originals = BTreeSet::new();
-    while let Some(id) = pending.pop() {
-        if originals.insert(id) {
-            pending.extend(&reachable.callers[&id]);
-        }
-    }
+) -> Result<DefinitionId> {
+    let mut next_copy = resolver.origins.len();
     let mut renumbering = Renumbering {
-        definitions: (originals.iter().copied().zip(resolver.origins.len()..)).collect(),
-        instances: enclosing.iter().map(|&it| (it, it)).collect(),
+        resolver,
+        entered,
+        span,
+        definitions: HashMap::new(),
+        instances: HashMap::new(),
     };
-    let first_copy = resolver.specification.instances.len();
-    for id in originals {
-        resolver.check_definition_count(span)?;
-        let specification = &mut *resolver.specification;
-        let mut definition = specification.definitions[id].clone();
-        renumbering.rewrite_expression(&mut definition.body, &mut specification.instances);
-        specification.definitions.push(definition);
-        let mut origin = resolver.origins[id].clone();
-        origin.instance =
-            (origin.instance).map(|it| renumbering.copy_instance(it, &mut specification.instances));
-        resolver.origins.push(origin);
+    let result = renumbering.copy_definition(id)?;
+    while let Some(copy) = renumbering
+        .resolver
+        .specification
+        .definitions
+        .get(next_copy)
+    {
+        let mut body = copy.body.clone();
+        renumbering.rewrite_expression(&mut body)?;
+        renumbering.resolver.specification.definitions[next_copy].body = body;
+        next_copy += 1;
     }
-    (resolver.copied_instances).extend(first_copy..resolver.specification.instances.len());
-    Ok(renumbering.definitions)
+    Ok(result)
 }
 
 /// Maps old definition ids and instance numbers to new ones.
-struct Renumbering {
+struct Renumbering<'r, 'a> {
+    resolver: &'r mut Resolver<'a>,
+    entered: &'r [usize],
+    span: Span,
     definitions: HashMap<DefinitionId, DefinitionId>,
     instances: HashMap<usize, usize>,
 }
 
-impl Renumbering {
-    fn rewrite_expression(&mut self, expression: &mut Expr, table: &mut Vec<ModuleInstance>) {
-        grow_stack(|| expression.visit_children_mut(|it| self.rewrite_expression(it, table)));
+impl Renumbering<'_, '_> {
+    fn rewrite_expression(&mut self, expression: &mut Expr) -> Result<()> {
         if let ExprKind::Call(id, _) = &mut expression.kind {
-            *id = *self.definitions.get(id).unwrap_or(id);
+            *id = self.copy_definition(*id)?;
         } else if let ExprKind::Builtin(builtin, operands) = &mut expression.kind
             && let Some(index) = get_instance_operand_index(*builtin)
             && let Some(operand) = operands.get_mut(index)
         {
-            let instance = self.copy_instance(operand.get_index(), table);
-            *operand = Expr::create_index(instance, operand.span);
+            *operand = Expr::create_index(self.copy_instance(operand.get_index()), operand.span);
         }
+        let mut children = Vec::new();
+        expression.visit_children_mut(|child| children.push(child));
+        (children.into_iter()).try_for_each(|child| grow_stack(|| self.rewrite_expression(child)))
     }
 
-    /// Returns the new number of `instance`, which its first use adds to `table`.
-    fn copy_instance(&mut self, instance: usize, table: &mut Vec<ModuleInstance>) -> usize {
+    /// Returns the new id of definition `id`. Its first use appends a copy with the old body.
+    fn copy_definition(&mut self, id: DefinitionId) -> Result<DefinitionId> {
+        let old_instance = self.resolver.origins[id].instance;
+        let new_instance = old_instance.map(|it| self.copy_instance(it));
+        if new_instance == old_instance {
+            return Ok(id);
+        }
+        if !self.definitions.contains_key(&id) {
+            let copy = clone_definition(self.resolver, id, self.span)?;
+            self.resolver.origins[copy].instance = new_instance;
+            self.definitions.insert(id, copy);
+        }
+        Ok(self.definitions[&id])
+    }
+
+    /// Returns the new number of `instance`, which its first use adds to the specification.
+    fn copy_instance(&mut self, instance: usize) -> usize {
         if !self.instances.contains_key(&instance) {
-            let parent = table[instance].parent;
-            let parent = parent.map(|it| self.copy_instance(it, table));
-            self.instances.insert(instance, table.len());
-            table.push(ModuleInstance {
-                parent,
-                ..table[instance]
-            });
+            let old_parent = self.resolver.specification.instances[instance].parent;
+            let parent = old_parent.map(|it| self.copy_instance(it));
+            let table = &mut self.resolver.specification.instances;
+            let mut number = instance;
+            if parent != old_parent || self.entered.contains(&instance) {
+                number = table.len();
+                table.push(ModuleInstance {
+                    parent,
+                    ..table[instance]
+                });
+            }
+            self.instances.insert(instance, number);
         }
         self.instances[&instance]
     }

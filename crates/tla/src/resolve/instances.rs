@@ -78,6 +78,7 @@ impl<'a> Instantiation<'a> {
             ..name.clone()
         };
         let (id, binding) = resolver.declare_definition(&name, &self.captures, &signature)?;
+        resolver.origins[id].instance = Some(number);
         match expression.kind {
             ExprKind::Lambda(parameters, body) => resolver.set_body(id, parameters, *body),
             _ => resolver.set_body(id, Vec::new(), expression),

@@ -2,6 +2,7 @@
 
 mod expressions;
 mod instance_copies;
+mod instance_uses;
 mod instances;
 mod modules;
 mod overrides;
@@ -13,6 +14,7 @@ use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use indexmap::IndexSet;
+use itertools::Itertools;
 
 use self::instances::Instantiation;
 pub(crate) use self::overrides::is_recursive;
@@ -40,7 +42,7 @@ struct Origin {
     is_unassigned_constant: bool,
     /// Whether the module that defines or copies it has constants or variables.
     has_module_parameters: bool,
-    /// The `Scope::instance` of the module that defines it.
+    /// The `Scope::instance` of its body. A substitution belongs to the instance that it configures.
     instance: Option<usize>,
     /// For an unnamed instance's copy of a member: that member, and the span of the module's name.
     original: Option<(DefinitionId, Span)>,
@@ -59,8 +61,6 @@ pub(crate) struct Resolver<'a> {
     copied_node_count: usize,
     /// The locals that a quantifier or another binder gives a value.
     bound_variables: HashSet<LocalId>,
-    /// The instance numbers that `instance_copies` has added.
-    copied_instances: HashSet<usize>,
     /// The label of each labelled expression.
     labels: HashMap<Span, String>,
     /// The modules without constants and variables, by the span of their name and the instance whose
@@ -87,7 +87,6 @@ pub(crate) fn resolve_modules(
         mapped_variable_names: IndexSet::new(),
         copied_node_count: 0,
         bound_variables: HashSet::new(),
-        copied_instances: HashSet::new(),
         labels: HashMap::new(),
         shared_modules: HashMap::new(),
         module_scopes: HashMap::new(),
@@ -100,11 +99,17 @@ pub(crate) fn resolve_modules(
         let formula = references::resolve_qualified_name(resolver, &root.scope, name, Vec::new())?;
         formulas.insert(name.text.clone(), formula);
     }
+    let mut assumptions = root.assumptions.clone();
+    // The order decides the ids of the copies, which must be the same in every process.
+    let sorted_formulas = formulas.iter_mut().sorted_by_key(|(name, _)| *name);
+    let roots = (sorted_formulas.map(|(_, formula)| formula))
+        .chain(assumptions.iter_mut().map(|it| &mut it.formula));
+    instance_copies::separate_instances(resolver, roots)?;
     let variables = &resolver.specification.variables;
     let names = resolver.mapped_variable_names.iter();
     let root_variables = names.map(|name| variables.iter().position(|it| it == name));
     resolver.specification.mapped_variables = root_variables.collect();
-    specification.assumptions = root.assumptions.clone();
+    specification.assumptions = assumptions;
     Ok(formulas)
 }
 

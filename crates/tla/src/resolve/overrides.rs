@@ -44,6 +44,7 @@ pub fn apply_overrides<'a>(resolver: &mut Resolver<'a>, root: &Scope<'a>) -> Res
         for id in find_targets(resolver, entry, id) {
             let is_first_entry = overridden.insert(id, precedence) != Some(precedence);
             resolver.origins[id].is_unassigned_constant = false;
+            resolver.origins[id].instance = None;
             match &entry.replacement {
                 Replacement::Value(value) => {
                     resolver.specification.definitions[id].body =

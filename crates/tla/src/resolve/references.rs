@@ -4,8 +4,7 @@ use std::collections::HashMap;
 
 use super::Resolver;
 use super::expressions::resolve_expression;
-use super::instance_copies::prevent_capture;
-use super::scope::{Binding, Scope, Target};
+use super::scope::{Binding, Captures, Scope, Target};
 use super::subexpressions::{Selection, select_subexpression};
 use crate::rewrite::substitute_locals;
 use crate::syntax::ast::{Name, Segment, Syntax, SyntaxKind};
@@ -65,24 +64,24 @@ pub fn resolve_reference<'a>(
         if let ExprKind::Builtin(Builtin::Enabled, operands) = &mut body.kind {
             operands.extend(scope.instance.map(|it| Expr::create_index(it, span)));
         }
-        prevent_capture(resolver, scope.instance, &mut body)?;
         return Ok(Expr::new(
             ExprKind::Lambda(instance_parameters, body.into()),
             span,
         ));
     }
     let arguments = resolve_arguments(resolver, scope, &segments[index], &binding)?;
-    let mut expression = apply_binding(resolver, &binding, &instance_arguments, arguments, span)?;
-    prevent_capture(resolver, scope.instance, &mut expression)?;
+    let expression = apply_binding(resolver, &binding, &instance_arguments, arguments, span)?;
     let selectors = &segments[index + 1..];
     if selectors.is_empty() {
         return Ok(expression);
     }
-    let ExprKind::Call(id, call_arguments) = expression.kind else {
+    let ExprKind::Call(id, mut call_arguments) = expression.kind else {
         return Ok(resolver.create_unsupported("a subexpression of a local definition", span));
     };
     let Definition {
-        parameters, body, ..
+        mut parameters,
+        body,
+        ..
     } = resolver.specification.definitions[id].clone();
     let mut selection = Some(Selection {
         expression: body,
@@ -90,9 +89,13 @@ pub fn resolve_reference<'a>(
         is_inside_label: false,
     });
     for selector in selectors {
-        let arguments = selector.arguments.iter();
-        let arguments = arguments.map(|argument| resolve_expression(resolver, scope, argument));
-        let arguments = arguments.collect::<Result<Vec<_>>>()?;
+        let mut arguments = Vec::new();
+        for argument in &selector.arguments {
+            call_arguments.push(resolve_expression(resolver, scope, argument)?);
+            let local = resolver.create_local("_");
+            parameters.push(local);
+            arguments.push(Expr::new(ExprKind::Local(local, Vec::new()), argument.span));
+        }
         selection = selection
             .and_then(|it| select_subexpression(resolver, it, &selector.name.text, &arguments));
     }
@@ -109,7 +112,18 @@ pub fn resolve_reference<'a>(
         let span = expression.span;
         expression = Expr::new(ExprKind::Let(definitions, expression.into()), span);
     }
-    Ok(substitute_locals(&expression, &parameters, &call_arguments))
+    let (specification, instance) = (&*resolver.specification, resolver.origins[id].instance);
+    let active = Vec::from_iter(specification.list_enclosing_instances(scope.instance));
+    if (specification.list_enclosing_instances(instance))
+        .all(|it| active.contains(&it) || !specification.instances[it].has_mapped_variables)
+    {
+        return Ok(substitute_locals(&expression, &parameters, &call_arguments));
+    }
+    // Only a call enters an instance, so the subexpression becomes one of its definitions.
+    let (id, _) = resolver.declare_definition(name, &Captures::default(), &[])?;
+    resolver.origins[id].instance = instance;
+    resolver.set_body(id, parameters, expression);
+    Ok(Expr::new(ExprKind::Call(id, call_arguments), span))
 }
 
 /// Applies the definition with a name such as `Instance!Op`, from a configuration file.

@@ -29,7 +29,7 @@ pub fn select_subexpression(
             if let ExprKind::Let(inner, _) = &outer.expression.kind {
                 definitions.extend_from_slice(inner);
             }
-            find_operand(resolver, &outer.expression, position.checked_sub(1)?)?.clone()
+            find_operand(resolver, &outer.expression, position.checked_sub(1)?)?
         }
         None if selector.is_empty() => instantiate_body(&outer.expression, arguments)?,
         None if arguments.is_empty() => find_label(
@@ -50,28 +50,42 @@ pub fn select_subexpression(
     })
 }
 
-fn find_operand<'a>(resolver: &Resolver, expression: &'a Expr, index: usize) -> Option<&'a Expr> {
-    let Span { file, start, .. } = expression.span;
-    let text = &resolver.specification.sources[file as usize].text[start as usize..];
-    let is_bulleted = [r"/\", r"\/", "∧", "∨"]
+fn find_operand(resolver: &Resolver, expression: &Expr, index: usize) -> Option<Expr> {
+    let span = expression.span;
+    let text = resolver.specification.get_source_text(span);
+    let starts_with_bullet = [r"/\", r"\/", r"\land", r"\lor", "∧", "∨"]
         .iter()
         .any(|it| text.starts_with(it));
-    match &expression.kind {
-        // The parser flattens `a /\ b /\ c`, whose first operand is `a /\ b`.
-        ExprKind::Builtin(Builtin::And | Builtin::Or, operands)
-            if !is_bulleted && operands.len() > 2 =>
+    let operand = match &expression.kind {
+        // The parser flattens `a /\ b /\ c`, whose first operand is `a /\ b`. A bullet at its start is `a`'s.
+        ExprKind::Builtin(builtin @ (Builtin::And | Builtin::Or), operands)
+            if let [first, .., previous, last] = &operands[..]
+                && (!starts_with_bullet
+                    || (first.span.file, first.span.start) == (span.file, span.start)) =>
         {
-            None
+            let end = previous.span.end;
+            // The expansion of another subexpression name lies outside `span`.
+            if previous.span.file != span.file || !(span.start..span.end).contains(&end) {
+                return None;
+            }
+            if index == 0 {
+                let kind = ExprKind::Builtin(*builtin, operands[..operands.len() - 1].to_vec());
+                return Some(Expr::new(kind, Span { end, ..span }));
+            }
+            (index == 1).then_some(last)
         }
         ExprKind::Builtin(
             Builtin::WeakFairness | Builtin::StrongFairness | Builtin::Unsupported,
             _,
         ) => None,
+        // Its second operand is the number of an instance.
+        ExprKind::Builtin(Builtin::Enabled, _) if index > 0 => None,
         ExprKind::Builtin(_, operands) | ExprKind::Local(_, operands) => operands.get(index),
         ExprKind::Call(id, operands) => operands.get(resolver.origins[*id].capture_count + index),
-        ExprKind::Let(_, body) if index == 0 => Some(body),
+        ExprKind::Let(_, body) if index == 0 => Some(&**body),
         _ => None,
-    }
+    };
+    operand.cloned()
 }
 
 /// Returns the body of the binder `expression`, with `arguments` for its bound variables.

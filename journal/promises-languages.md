@@ -8,7 +8,7 @@ An independent, model-run review of the documents listed these.
 | Caveat 6: no other checker has confirmed the largest counts | Unchanged. No comparison was run. |
 | Caveat 18: the default bounds of the outbox model | Unchanged: a limit of bounded checking. |
 | Caveat 19: the default reduction removes no states | Unchanged: it affects only speed. |
-| Contradiction 4: `--space sets` and the counterexample with `SYMMETRY` off | Not reproduced: 32 configurations of four symmetric specifications had the same steps in both spaces. Symmetric states can have one rank, so another shortest counterexample remains possible. Deriving it on the flat space would lose it where only sets fit. The page on the commands now names the exception. |
+| Contradiction 4: `--space sets` and the counterexample with `SYMMETRY` off | Fixed: [spaces-select-different-schedules](spaces-select-different-schedules.md). |
 | Contradiction 12: Rumur's verdict and transitions | The page now names the exceptions beside the promise. |
 | Contradiction 15: the default of `--symmetry` | Both pages already agree. |
 | Contradiction 16: the sum of the orbit sizes saturates | Both pages are right, about different counts. The ledger counts orbits, and its overflow ends a run. The sum is only reported, with its documented limit, and no verdict depends on it. |

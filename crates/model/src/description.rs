@@ -17,6 +17,9 @@ pub struct Description {
     /// Length of a state in words; at least 1.
     pub word_count: usize,
     pub fields: Vec<Field>,
+    /// If given, these replace `fields` in the [rank](crate::convert_to_rank) of a state, because the
+    /// checksum does not tell all states apart.
+    pub rank_fields: Option<Vec<Field>>,
     /// Empty, or per word its value if all reachable states share it. Some word has none.
     pub constant_words: Vec<Option<u64>>,
     /// Start state instances, in source order.

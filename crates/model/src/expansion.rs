@@ -76,6 +76,12 @@ impl Expansion {
         !self.failures.is_empty() || (successors.chunks(self.word_count)).any(|it| it != state)
     }
 
+    /// Returns the memory that [`Self::reserve_successors`] would add.
+    #[inline]
+    pub fn count_missing_bytes(&self, count: usize) -> usize {
+        8 * ((self.successor_count + count) * self.word_count).saturating_sub(self.successors.len())
+    }
+
     /// Returns space for `count` more successors, which [`Self::commit_successors`] then adds.
     #[inline]
     pub fn reserve_successors(&mut self, count: usize) -> (&mut [Transition], &mut [u64]) {

@@ -342,7 +342,7 @@ impl Expander for TlaExpander {
             return 0;
         }
         let digest = self.digest.clone();
-        convert_to_rank(self.get_machine().compute_exponent(&digest, state))
+        convert_to_rank(self.get_machine().compute_rank_exponent(&digest, state))
     }
 
     fn check_state(&mut self, state: &[u64], _covers: &mut [u8]) -> Result<bool, FailureId> {

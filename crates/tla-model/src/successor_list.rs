@@ -32,6 +32,12 @@ impl Successors {
         }
     }
 
+    /// Returns the growth for `count` more rows.
+    #[inline]
+    pub fn count_missing_bytes(&self, count: usize) -> usize {
+        8 * ((self.count + count) * self.stride).saturating_sub(self.rows.len())
+    }
+
     pub fn count_bytes(&self) -> usize {
         8 * (self.transitions.len() + self.rows.len())
     }

@@ -123,6 +123,16 @@ impl SuccessorBuilder {
         if firings.is_empty() {
             return Ok(());
         }
+        // `excluded` and `pairs` grow with `kept`.
+        let has_action_constraints = !self.action_constraints.is_empty();
+        let has_excluded =
+            has_action_constraints || !self.constraints.is_empty() || !self.view_checks.is_empty();
+        let copy_count = 1 + usize::from(has_excluded) + 2 * usize::from(has_action_constraints);
+        let bytes = copy_count * self.kept.count_missing_bytes(firings.len());
+        if let Err(fault) = context.announce_growth(bytes) {
+            (expansion.failures).push((Transition::default(), fault as FailureId));
+            return Ok(());
+        }
         let (kept, excluded, results) = (&mut self.kept, &mut self.excluded, &mut self.results);
         let (start, first_excluded) = (kept.count, excluded.count);
         kept.count += firings.len();

@@ -69,6 +69,9 @@ fn update_encoding<S: StateSpace>(destinations: &Destinations<S>, step: LevelSte
     }
 }
 
+/// A state whose successors take more words is too slow to compare, and the attempt would need their memory again.
+const MAX_COMPARED_SUCCESSOR_WORDS: usize = 1 << 19;
+
 /// Checks and expands `entries`, which belong to `step`. Returns their tally.
 fn expand_entries<S: StateSpace>(
     state: &mut ThreadState<S>,
@@ -92,8 +95,11 @@ fn expand_entries<S: StateSpace>(
     };
     router.select_channel(Channel::Successors(step.level + 1), context, destinations)?;
     let (form, previous_time) = (router.get_form(), pacer.busy_time);
+    let mut has_large_expansion = false;
     pacer.run_batches(space, entries, |batch| {
         space.expand_entries(context, batch, visit, form, findings, |hashes, rows| {
+            has_large_expansion |= rows.len()
+                > MAX_COMPARED_SUCCESSOR_WORDS * (batch.len() / space.get_entry_length());
             router.push_rows(table, hashes, rows);
         })?;
         router.flush_full_buffers(context, destinations)
@@ -104,7 +110,7 @@ fn expand_entries<S: StateSpace>(
     if visit.is_checked && !entries.is_empty() {
         space.count_entries(context, entries, tally, visit, findings)?;
         // The interpreter replays a violation anyway.
-        if findings.violation.is_none() {
+        if findings.violation.is_none() && !has_large_expansion {
             sampler.compare_small_search(space, context, entries, visit, tally.count)?;
             sampler.sample_entries(space, context, entries, visit, pacer.busy_time)?;
         }

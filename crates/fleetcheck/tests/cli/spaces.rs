@@ -249,3 +249,36 @@ Next == \E process \in 1..15 : step[process] < 3 /\ step' = [step EXCEPT ![proce
     let output = sandbox.create_command(check).output().unwrap();
     assert_ne!(output.status.code(), Some(3), "the search stays flat");
 }
+
+/// The digest of such a group hashes several of its values under one name.
+#[test]
+fn both_spaces_select_one_schedule_if_a_large_symmetry_is_off() {
+    let sandbox = Sandbox::new("");
+    let body = r"CONSTANT Nodes
+VARIABLES clock, queue, messages
+Init == clock = 0 /\ queue = <<>> /\ messages = {}
+Send(from, to) == /\ from # to /\ \A message \in messages : message.time < clock
+                  /\ \A left, right \in messages : left = right
+                  /\ messages' = messages \cup {[time |-> clock, from |-> from, to |-> to]}
+Next == \E node \in Nodes :
+  \/ clock < 5 /\ clock' = clock + 1 /\ UNCHANGED <<queue, messages>>
+  \/ Len(queue) < 4 /\ queue' = Append(queue, node) /\ UNCHANGED <<clock, messages>>
+  \/ \E other \in Nodes : Send(other, node) /\ UNCHANGED <<clock, queue>>
+FewQueued == Cardinality({queue[index] : index \in DOMAIN queue}) < 4
+FewInvolved == Cardinality(UNION {{message.from, message.to} : message \in messages}) < 4
+Symmetry == Permutations(Nodes)";
+    sandbox.write_module(
+        "Queue",
+        &format!("INSTANCE Sequences INSTANCE FiniteSets\n{body}"),
+    );
+    for invariant in ["FewQueued", "FewInvolved"] {
+        let config = "INIT Init NEXT Next SYMMETRY Symmetry CONSTANT Nodes = {a, b, c, d, e, f}";
+        sandbox.write_file("Queue.cfg", format!("{config} INVARIANT {invariant}"));
+        let [flat, sets] = ["flat", "sets"].map(|space| {
+            let options = "--symmetry off --deadlock off --threads 2 --schedule-out out.json";
+            sandbox.run_command(&format!("check Queue.tla {options} --space {space}"), 1);
+            sandbox.read_file("out.json")
+        });
+        assert_eq!(flat, sets, "{invariant}");
+    }
+}

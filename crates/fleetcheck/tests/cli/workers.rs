@@ -5,7 +5,8 @@ use rustix::process::Signal;
 
 use crate::local_cluster::{TestCluster, assert_same_result, list_worker_states};
 use crate::support::{
-    COUNTER, OUTBOX, SMALL, SMALL_FLAT, Sandbox, TINY, assert_contains, remove_leadsto, wait_until,
+    COUNTER, OUTBOX, Output, SMALL, SMALL_FLAT, Sandbox, TINY, assert_contains, remove_leadsto,
+    wait_until,
 };
 
 /// From level 3 on, each level has 170^3 = 4,913,000 states.
@@ -279,6 +280,31 @@ fn assert_step_keeps_memory_limit(expression: &str) {
         assert!(peak_bytes < limit_mib << 20, "peak_bytes is {peak_bytes}");
     }
     assert_eq!(cluster.run_command("check model.m", 0)["states"], 4);
+}
+
+#[test]
+fn the_successors_of_one_state_cannot_take_a_worker_past_its_memory_limit() {
+    let sandbox = Sandbox::new(COUNTER);
+    let body = r"VARIABLES count, key, table
+Init == count = 0 /\ key = 0 /\ table = [index \in 1..2000 |-> 0]
+Next == \/ count' = count + 1 /\ key' = key /\ table' = [index \in 1..2000 |-> count' % 16]
+        \/ count = 0 /\ count' = 1 /\ key' \in 1..40000 /\ table' = table";
+    sandbox.write_module("Wide", body);
+    sandbox.write_file("Wide.cfg", "INIT Init NEXT Next");
+    let cluster = TestCluster::start(&sandbox, 1);
+    for limit_mib in [128, 200, 300, 400, 500] {
+        let options = format!("--space flat --max-depth 1 --memory-limit {limit_mib}MiB");
+        let check = format!("check Wide.tla --cluster cluster/cluster.toml {options}");
+        let output = Output::from(sandbox.create_command(&check).output().unwrap());
+        let is_exhausted = output.stdout.contains("out of memory");
+        assert!(output.exit_code == 0 || is_exhausted, "{output:?}");
+        let read_bytes = |label| read_status_bytes(cluster.nodes[cluster.workers[0]].pid, label);
+        let peak_bytes = read_bytes("VmHWM:") - read_bytes("RssFile:");
+        assert!(
+            peak_bytes < limit_mib << 20,
+            "peak_bytes is {peak_bytes}, limit_mib {limit_mib}"
+        );
+    }
 }
 
 #[test]

@@ -43,8 +43,11 @@ fn compare_start_state(compiled_text: &str, source_text: &str) -> Result<(), Str
         .next()
         .unwrap();
     let comparison = Comparison::new(model.unwrap().into(), compiled.clone(), true);
-    let actual =
-        comparison.evaluate_compiled(&mut *compiled.model.clone().create_expander(), &state);
+    let actual = comparison.evaluate_compiled(
+        &mut *compiled.model.clone().create_expander(),
+        &state,
+        &|| true,
+    );
     let facts = (comparison.model.get_oracle())
         .inspect_state(&compiled.encoding.decode_state(&state), true);
     comparison.compare_facts(actual.unwrap(), facts.unwrap().unwrap())

@@ -96,6 +96,8 @@ pub struct SymbolicModel {
     pub(crate) classes: Vec<ConjugacyClass>,
     row_inversions: Vec<TermId>,
     pub(crate) checksum: Arc<StateChecksum>,
+    /// Gives the ranks of the states, if they have any.
+    rank_checksum: Option<Arc<StateChecksum>>,
     /// If the model is learned.
     pub(crate) version: Option<Version>,
     pub(crate) learning: Option<Learning>,
@@ -132,6 +134,7 @@ impl SymbolicModel {
             fairness_rules: (program.fairness.iter().map(|entry| entry.rules.clone())).collect(),
             cycle_classes: OnceLock::new(),
             checksum: StateChecksum::new(fields, scalarsets).into(),
+            rank_checksum: None,
             terms: terms.into(),
             version: None,
             learning: None,

@@ -36,6 +36,13 @@ impl Effects {
             + 25 * self.lasting_effects.capacity()
     }
 
+    /// Returns the least growth for `count` more temporary effects.
+    #[inline]
+    pub fn count_missing_bytes(&self, layout: &RowLayout, count: usize) -> usize {
+        let pairs = &self.pairs[1];
+        16 * (pairs.len() + count * (1 + layout.word_count)).saturating_sub(pairs.capacity())
+    }
+
     #[inline]
     pub fn discard_temporary_effects(&mut self) {
         self.pairs[1].clear();

@@ -16,7 +16,9 @@ pub mod planted;
 mod table;
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
+use fleetcheck_model::announce_allocation;
 use rustc_hash::FxHashSet;
 
 pub use comparability::Comparability;
@@ -24,7 +26,7 @@ pub use effects::Effects;
 pub use items::{Firing, Firings};
 pub use table::{Lookups, MaskedTable, reserve_buffer};
 
-use crate::fault::Fallible;
+use crate::fault::{Fallible, Fault};
 use crate::layout::{Halt, RowLayout, list_bits};
 use crate::tasks::TaskRunner;
 use items::NO_ITEMS;
@@ -81,6 +83,18 @@ impl TableContext<'_> {
         (self.layout).load_inputs(row, &mut self.runner.evaluator.reader.inputs);
     }
 
+    /// Precedes the growth of buffers by `bytes`. Fails if the run is stopped, as for want of that memory.
+    #[inline]
+    pub fn announce_growth(&mut self, bytes: usize) -> Fallible<()> {
+        announce_allocation(bytes);
+        let evaluator = &mut self.runner.evaluator;
+        if bytes > 0 && evaluator.stop.load(Relaxed) {
+            evaluator.was_stopped = true;
+            return Err(Fault::Stopped);
+        }
+        Ok(())
+    }
+
     /// Adds the firings of `tasks` in `rows` of `batch`, without any table.
     fn run_tasks(
         &mut self,
@@ -105,7 +119,13 @@ impl TableContext<'_> {
         firings: &mut Firings,
     ) -> Result<(), Halt> {
         let mut steps = std::mem::take(&mut self.effects.steps);
-        if let Err(fault) = self.runner.run_task(task as usize, &mut steps) {
+        let result = self
+            .runner
+            .run_task(task as usize, &mut steps)
+            .and_then(|()| {
+                self.announce_growth(self.effects.count_missing_bytes(self.layout, steps.len()))
+            });
+        if let Err(fault) = result {
             steps.clear();
             firings.push(row, self.effects.add_fault(self.layout, task, fault));
         }

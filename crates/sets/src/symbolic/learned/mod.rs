@@ -130,6 +130,7 @@ impl Learning {
             rules,
             invariants: learned.invariants,
             predicates: learned.predicates,
+            rank_checksum: previous.rank_checksum.clone(),
             ..create_empty_model(
                 previous.terms.clone(),
                 previous.fields.clone(),
@@ -150,6 +151,7 @@ fn create_empty_model(
         terms,
         fields,
         word_count,
+        rank_checksum: None,
         checksum,
         rules: Vec::new(),
         invariants: Vec::new(),
@@ -198,8 +200,13 @@ impl SymbolicModel {
                 ..Position::default()
             });
         let terms = Terms::new(positions.collect(), 1).into();
-        let checksum = StateChecksum::new(&fields, None).into();
-        let empty = create_empty_model(terms, fields, description.word_count, checksum);
+        let create_checksum = |fields| Arc::new(StateChecksum::new(fields, None));
+        let checksum = create_checksum(&description.fields);
+        let rank_checksum = description.rank_fields.as_deref().map(create_checksum);
+        let empty = SymbolicModel {
+            rank_checksum: rank_checksum.or_else(|| Some(checksum.clone())),
+            ..create_empty_model(terms, fields, description.word_count, checksum)
+        };
         let learning = Learning {
             session: Mutex::new(Session {
                 learner,
@@ -227,9 +234,7 @@ impl SymbolicModel {
 
     /// See [`Expander::compute_rank`](fleetcheck_model::Expander::compute_rank).
     pub(crate) fn compute_rank(&self, state: &[u64]) -> i64 {
-        (self.version.as_ref()).map_or(0, |_| {
-            convert_to_rank(self.checksum.compute_exponent(state))
-        })
+        (self.rank_checksum.as_ref()).map_or(0, |it| convert_to_rank(it.compute_exponent(state)))
     }
 
     pub(crate) fn get_version_number(&self) -> u32 {

@@ -10,6 +10,12 @@ pub type ConditionId = usize;
 /// A reference interpreter. Every method is a pure function of its arguments.
 pub trait Interpreter: Send + Sync {
     type State: Clone + Eq + Hash + Send + Sync;
+    /// The form in which many states are stored. Equal states have equal forms.
+    type PackedState: Eq + Hash;
+
+    fn pack_state(state: &Self::State) -> Self::PackedState;
+
+    fn unpack_state(state: &Self::PackedState) -> Self::State;
 
     fn get_outline(&self) -> &Outline;
 

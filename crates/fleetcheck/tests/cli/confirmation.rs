@@ -114,6 +114,22 @@ SmallSteps == [][n' < 3]_n";
 }
 
 #[test]
+fn the_confirmation_of_an_unreachable_goal_fits_the_memory_of_its_search() {
+    let sandbox = Sandbox::new(
+        "var bits: array [1 .. 13] of boolean; table: array [1 .. 500] of boolean; phase: 0 .. 2;
+        startstate begin clear bits; clear table; phase := 0; end;
+        ruleset index: 1 .. 13 do rule begin bits[index] := !bits[index]; end; end;
+        rule begin phase := 1 - phase; end;
+        liveness phase = 2;",
+    );
+    let [small, large] = ["80MiB", "1GiB"].map(|limit| {
+        let options = format!("--threads 2 --memory-limit {limit}");
+        sandbox.check_model(&options, 1)["violation"].take()
+    });
+    assert_eq!(small, large);
+}
+
+#[test]
 #[should_panic(expected = "cross-checked a sample")]
 fn known_issue_the_interpreter_confirms_a_goal_that_a_large_region_lacks() {
     let sandbox = Sandbox::new(

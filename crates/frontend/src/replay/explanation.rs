@@ -18,16 +18,16 @@ const MAX_EXAMINED_STEP_COUNT: usize = 100;
 /// Explains why the property with `parameters` is violated in `states`, which `path` leads to.
 /// `is_ever_enabled` holds
 /// for the instances that are known to fire in other states of the same region.
-pub(crate) fn explain_region<'a, I: Interpreter<State: 'a>>(
+pub(crate) fn explain_region<I: Interpreter>(
     interpreter: &I,
-    states: impl ExactSizeIterator<Item = &'a I::State> + Clone,
+    states: impl ExactSizeIterator<Item = I::State> + Clone,
     path: &Path<I::State>,
     parameters: &[Binding],
     is_ever_enabled: impl Fn(&Step) -> bool,
 ) -> Decided<Explanation> {
     let mut is_enabled = IndexMap::<Step, bool>::new();
     for state in states.clone() {
-        visit_firings(interpreter, state, |step, effect| {
+        visit_firings(interpreter, &state, |step, effect| {
             *is_enabled.entry(step).or_default() |= !matches!(effect, Effect::Disabled);
         })?;
     }
@@ -44,16 +44,21 @@ pub(crate) fn explain_region<'a, I: Interpreter<State: 'a>>(
     let disabled = (is_enabled.into_iter())
         .filter(|(step, is_enabled)| !is_enabled && !is_ever_enabled(step))
         .map(|(step, _)| {
-            let find =
-                |state| interpreter.find_false_conjunct(step.declaration, &step.arguments, state);
-            let conjunct = (states.clone().filter_map(find)).max_by_key(|conjunct| conjunct.index);
             let disabling_step = disabling_steps.get(&step).copied().flatten();
-            (step, conjunct, disabling_step)
+            (step, None, disabling_step)
         });
+    let mut disabled = Vec::from_iter(disabled);
+    for state in states.clone() {
+        for (step, furthest, _) in &mut disabled {
+            let found = interpreter.find_false_conjunct(step.declaration, &step.arguments, &state);
+            let conjuncts = furthest.take().into_iter().chain(found);
+            *furthest = conjuncts.max_by_key(|conjunct| conjunct.index);
+        }
+    }
     Ok(Explanation {
         state_count: states.len(),
         is_exhaustive: true,
-        disabled_rules: group_instances(interpreter, disabled, parameters),
+        disabled_rules: group_instances(interpreter, disabled.into_iter(), parameters),
         untaken_rules: Vec::new(),
     })
 }
@@ -78,7 +83,7 @@ pub(crate) fn explain_lasso<I: Interpreter>(
         untaken_rules: group_instances(lasso.interpreter, untaken, parameters),
         ..explain_region(
             lasso.interpreter,
-            lasso.get_loop().iter(),
+            lasso.get_loop().iter().cloned(),
             path,
             parameters,
             |_| false,

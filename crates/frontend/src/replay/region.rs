@@ -11,9 +11,21 @@ use crate::{Effect, EvaluationError, Form, Interpreter};
 /// Ends the exploration of a model that has very many rules. A result must not depend on the clock.
 const MAX_FIRING_COUNT: usize = 2_000_000;
 
-pub(crate) struct Region<State> {
+pub(crate) struct StateSet<I: Interpreter>(IndexSet<I::PackedState, FxBuildHasher>);
+
+impl<I: Interpreter> StateSet<I> {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = I::State> + Clone {
+        self.0.iter().map(I::unpack_state)
+    }
+}
+
+pub(crate) struct Region<I: Interpreter> {
     /// The states that were found. Without `is_complete`, they are a sample.
-    pub states: IndexSet<State, FxBuildHasher>,
+    pub states: StateSet<I>,
     pub is_complete: bool,
     /// The properties whose goal holds in no state that was found.
     pub unmet_goals: Vec<usize>,
@@ -27,22 +39,21 @@ pub(crate) fn explore_region<I: Interpreter>(
     origin: &I::State,
     properties: Vec<usize>,
     state_limit: usize,
-) -> Decided<Region<I::State>> {
+) -> Decided<Region<I>> {
     let mut region = Region {
-        states: IndexSet::default(),
+        states: StateSet(IndexSet::default()),
         is_complete: false,
         unmet_goals: properties,
     };
-    region.insert_state(interpreter, origin.clone())?;
+    region.insert_state(interpreter, origin)?;
     let mut random = SmallRng::seed_from_u64(0);
     let (mut frontier, mut new_count) = (vec![0], 1);
     let mut firing_count = 0;
     while !frontier.is_empty() {
         if firing_count > MAX_FIRING_COUNT {
             // The caller evaluates the guards in each state again.
-            region
-                .states
-                .truncate((region.states.len() - frontier.len()).max(1));
+            let expanded_count = region.states.len() - frontier.len();
+            region.states.0.truncate(expanded_count.max(1));
             return Ok(region);
         }
         if region.unmet_goals.is_empty() || region.states.len() > state_limit {
@@ -53,13 +64,13 @@ pub(crate) fn explore_region<I: Interpreter>(
             0 => 0..random.random_range(1..=frontier.len()),
             _ => frontier.len() - new_count..frontier.len(),
         };
-        let state = region.states[frontier.remove(random.random_range(range))].clone();
+        let state = I::unpack_state(&region.states.0[frontier.remove(random.random_range(range))]);
         let old_count = region.states.len();
         for declaration in 0..interpreter.get_outline().rules.len() {
             for firing in interpreter.fire_declaration(declaration, &[], Some(&state)) {
                 firing_count += 1;
                 match firing.effect {
-                    Effect::Fired(successor) => region.insert_state(interpreter, successor)?,
+                    Effect::Fired(successor) => region.insert_state(interpreter, &successor)?,
                     Effect::Failed(error) => return Err(describe_failure(&error)),
                     Effect::Disabled | Effect::Pruned(_) => {}
                 }
@@ -72,16 +83,12 @@ pub(crate) fn explore_region<I: Interpreter>(
     Ok(region)
 }
 
-impl<State: Eq + std::hash::Hash> Region<State> {
-    fn insert_state(
-        &mut self,
-        interpreter: &impl Interpreter<State = State>,
-        state: State,
-    ) -> Decided<()> {
-        let (index, true) = self.states.insert_full(state) else {
+impl<I: Interpreter> Region<I> {
+    fn insert_state(&mut self, interpreter: &I, state: &I::State) -> Decided<()> {
+        if !self.states.0.insert(I::pack_state(state)) {
             return Ok(());
-        };
-        let (state, mut failure) = (&self.states[index], None);
+        }
+        let mut failure = None;
         self.unmet_goals.retain(|&property| {
             let Form::StaysPossible(goal) = interpreter.get_properties()[property].form else {
                 unreachable!("property {property} has no goal");

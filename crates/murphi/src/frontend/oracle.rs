@@ -160,6 +160,15 @@ impl<'m> MurphiInterpreter<'m> {
 
 impl frontend::Interpreter for MurphiInterpreter<'_> {
     type State = State;
+    type PackedState = Box<[u8]>;
+
+    fn pack_state(state: &State) -> Box<[u8]> {
+        (postcard::to_stdvec(state).expect("a state is serializable")).into()
+    }
+
+    fn unpack_state(state: &Box<[u8]>) -> State {
+        postcard::from_bytes(state).expect("the bytes are those of a state")
+    }
 
     fn get_outline(&self) -> &Outline {
         &self.source.outline

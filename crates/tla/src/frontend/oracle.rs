@@ -227,6 +227,16 @@ impl<'a> TlaOracle<'a> {
 
 impl neutral::Interpreter for TlaOracle<'_> {
     type State = State;
+    /// A successor shares most of its values with its source.
+    type PackedState = State;
+
+    fn pack_state(state: &State) -> State {
+        state.clone()
+    }
+
+    fn unpack_state(state: &State) -> State {
+        state.clone()
+    }
 
     fn get_outline(&self) -> &Outline {
         &self.checked.outline

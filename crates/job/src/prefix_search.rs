@@ -2,9 +2,10 @@
 //! `[](P => []Q)`, before the search. The liveness check finds them all, but only once every state
 //! is known, which never happens in an unbounded model.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::hash::Hash;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_engine::{Counterexample, ViolationKind};
 use fleetcheck_frontend::StopFlag;
@@ -13,15 +14,15 @@ use fleetcheck_model::{
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
-/// Bound on the words of the states that wait for their expansion.
+/// Bound on the words of the states that wait for their expansion. Further ones are computed again.
 const MAX_QUEUED_WORD_COUNT: usize = 1 << 21;
+/// Bound on the words of the states that are expanded again for that. States of 1 KiB stay below it.
+const MAX_RECOMPUTED_WORD_COUNT: usize = 1 << 29;
 /// Bound on the successors that are generated, counted once per active stage.
 const MAX_STEP_COUNT: usize = 1 << 18;
 
 /// A state that a path has reached in a stage of a query.
 struct Position {
-    /// Empty after its expansion.
-    state: Box<[u64]>,
     hash: u128,
     query: usize,
     stage: usize,
@@ -32,14 +33,20 @@ struct Position {
 }
 
 struct PrefixSearch<'a> {
+    model: &'a dyn Model,
     queries: &'a [CycleQuery],
+    stop: &'a StopFlag,
     expander: Box<dyn Expander>,
     /// In breadth-first order.
     positions: Vec<Position>,
     /// The hash of the state, the query and the stage.
     visited: HashSet<(u128, usize, usize)>,
     remaining_step_count: usize,
-    remaining_word_count: usize,
+    /// The states of the positions from `expanded_count` on, as many as fit `max_queue_length`.
+    queue: VecDeque<Vec<u64>>,
+    expanded_count: usize,
+    max_queue_length: usize,
+    recomputed_word_count: usize,
 }
 
 /// Why the search ends: with the index of a position that completes a query, or without a result.
@@ -54,20 +61,25 @@ pub fn find_violating_prefix(model: &Arc<dyn Model>, stop: &StopFlag) -> Option<
     );
     indexes.first()?;
     let mut search = PrefixSearch {
+        model: &**model,
         queries,
+        stop,
         expander: Arc::clone(model).create_expander(),
         positions: Vec::new(),
         visited: HashSet::new(),
         remaining_step_count: MAX_STEP_COUNT,
-        remaining_word_count: MAX_QUEUED_WORD_COUNT,
+        queue: VecDeque::new(),
+        expanded_count: 0,
+        recomputed_word_count: 0,
+        max_queue_length: MAX_QUEUED_WORD_COUNT.div_ceil(description.word_count),
     };
     search.expander.set_stop_flag(stop.clone());
-    let last = search.visit_positions(&**model, &indexes, stop).err()??;
+    let last = search.visit_positions(&indexes).err()??;
     let mut indexes = Vec::from_iter(std::iter::successors(Some(last), |&it| {
         search.positions[it].parent
     }));
     indexes.reverse();
-    let states = search.recompute_states(&**model, &indexes)?;
+    let states = search.recompute_states(&indexes)?;
     let path = Vec::from_iter(indexes.iter().map(|&index| &search.positions[index]));
     Some(Counterexample {
         kind: ViolationKind::FairCycle {
@@ -87,32 +99,59 @@ fn hash_state(state: &[u64]) -> u128 {
 }
 
 impl PrefixSearch<'_> {
-    /// Returns the states of the path through the positions at `indexes`, unless the run is stopped.
-    fn recompute_states(&mut self, model: &dyn Model, indexes: &[usize]) -> Option<Vec<Vec<u64>>> {
-        let description = model.get_description();
+    /// Returns the states of the positions at the ascending `indexes`, unless the run is stopped. Expands
+    /// each of their ancestors once.
+    fn recompute_states(&mut self, indexes: &[usize]) -> Option<Vec<Vec<u64>>> {
+        // By each of those positions and their ancestors, its children among them.
+        let mut children = BTreeMap::from_iter(indexes.iter().map(|&it| (it, Vec::new())));
+        let mut end = usize::MAX;
+        while let Some((&index, _)) = children.range(..end).next_back() {
+            if let Some(parent) = self.positions[index].parent {
+                children.entry(parent).or_default().push(index);
+            }
+            end = index;
+        }
+        let description = self.model.get_description();
         let (mut covers, mut expansion) = (vec![0; description.covers.len()], Expansion::default());
-        let mut states = vec![vec![0; description.word_count]];
-        model.run_start_state(
-            self.positions[indexes[0]].origin as usize,
-            &mut states[0],
-            &mut covers,
-        );
-        for &index in &indexes[1..] {
-            (self.expander).expand_states(states.last()?, None, &mut expansion, &mut covers);
-            let mut successors = expansion.get_successors().chunks(description.word_count);
-            let state = successors.find(|it| hash_state(it) == self.positions[index].hash)?;
-            states.push(state.to_vec());
+        let (mut pending_states, mut states) = (HashMap::new(), Vec::new());
+        for (index, children) in children {
+            let state = match self.positions[index].parent {
+                Some(_) => pending_states.remove(&index)?,
+                None => {
+                    let mut state = vec![0; description.word_count];
+                    let start_state = self.positions[index].origin as usize;
+                    (self.model).run_start_state(start_state, &mut state, &mut covers);
+                    state
+                }
+            };
+            if !children.is_empty() {
+                self.recomputed_word_count += state.len();
+                (self.expander).expand_states(&state, None, &mut expansion, &mut covers);
+                (!self.stop.load(Relaxed)).then_some(())?;
+                let successors = expansion.get_successors().chunks(description.word_count);
+                let successors: HashMap<_, _> = successors.map(|it| (hash_state(it), it)).collect();
+                for child in children {
+                    let successor = successors.get(&self.positions[child].hash)?;
+                    pending_states.insert(child, successor.to_vec());
+                }
+            }
+            states.extend(indexes.binary_search(&index).is_ok().then_some(state));
         }
         Some(states)
     }
 
-    fn visit_positions(
-        &mut self,
-        model: &dyn Model,
-        queries: &[usize],
-        stop: &StopFlag,
-    ) -> Result<(), End> {
-        let description = model.get_description();
+    /// Returns the state of the first position that is not expanded, unless there is none or the search must end.
+    fn take_next_state(&mut self) -> Option<Vec<u64>> {
+        if self.queue.is_empty() && self.recomputed_word_count <= MAX_RECOMPUTED_WORD_COUNT {
+            let indexes = (self.expanded_count..self.positions.len()).take(self.max_queue_length);
+            self.queue = self.recompute_states(&Vec::from_iter(indexes))?.into();
+        }
+        self.expanded_count += 1;
+        self.queue.pop_front()
+    }
+
+    fn visit_positions(&mut self, queries: &[usize]) -> Result<(), End> {
+        let (model, description) = (self.model, self.model.get_description());
         let (mut state, mut covers) = (
             vec![0; description.word_count],
             vec![0; description.covers.len()],
@@ -127,20 +166,15 @@ impl PrefixSearch<'_> {
             vec![0; description.step_predicate_count.div_ceil(64)],
         );
         for index in 0.. {
-            let position = self.positions.get_mut(index).ok_or(None)?;
-            let (state, query, stage) = (
-                std::mem::take(&mut position.state),
-                position.query,
-                position.stage,
-            );
-            self.remaining_word_count += state.len();
+            let state = self.take_next_state().ok_or(None)?;
+            let Position { query, stage, .. } = self.positions[index];
             // A finite prefix has no invariants.
             let (required, next_stage) = match &self.queries[query].stages[stage] {
                 Stage::Step { required, .. } => (&required[..], stage + 1),
                 _ => (&[][..], stage),
             };
             (self.expander).expand_states(&state, None, &mut expansion, &mut covers);
-            if !expansion.failures.is_empty() || stop.load(std::sync::atomic::Ordering::Relaxed) {
+            if !expansion.failures.is_empty() || self.stop.load(Relaxed) {
                 return Err(None);
             }
             let steps = expansion
@@ -192,12 +226,11 @@ impl PrefixSearch<'_> {
             if !self.visited.insert((hash, query, stage)) {
                 break;
             }
-            self.remaining_word_count = self
-                .remaining_word_count
-                .checked_sub(state.len())
-                .ok_or(None)?;
+            let is_contiguous = self.expanded_count + self.queue.len() == self.positions.len();
+            if is_contiguous && self.queue.len() < self.max_queue_length {
+                self.queue.push_back(state.to_vec());
+            }
             self.positions.push(Position {
-                state: state.into(),
                 hash,
                 query,
                 stage,

@@ -332,13 +332,19 @@ Live == <>(count = 1000)";
 }
 
 #[test]
-#[should_panic(expected = "the search does not end")]
-fn known_issue_a_finite_violation_is_found_behind_a_large_level() {
-    let definitions = r"VARIABLES count, key, table
+fn a_finite_violation_is_found_behind_a_large_level() {
+    let sandbox = Sandbox::new("");
+    let body = r"VARIABLES count, key, table
 Next == count' = count + 1 /\ key' = key /\ table' = [index \in 1..2000 |-> count' % 16]
 Init == count = 0 /\ key = 0 /\ table = [index \in 1..2000 |-> 0]
 Choose == count = 0 /\ count' = 1 /\ key' \in 1..40000 /\ table' = table
 Spec == Init /\ [][Next \/ Choose]_<<count, key, table>>
-Live == [](count = 2 => [](count = 2))";
-    assert_check_ends(definitions, "");
+Live == [](count = 2 /\ key = 39999 => [](count = 2))";
+    sandbox.write_module("Wide", body);
+    sandbox.write_file("Wide.cfg", "SPECIFICATION Spec PROPERTY Live");
+    let options = "--space flat --threads 2 --deadline 300s --memory-limit 1GiB --json";
+    let output = sandbox.run_command(&format!("check Wide.tla {options}"), 1);
+    let result = output.parse_json();
+    assert_eq!(result["violation"]["length"], 3);
+    assert!(result["simulation"].is_null(), "only walks have found it");
 }

@@ -206,3 +206,23 @@ fn schedule_carries_the_deadlock_and_liveness_options_of_its_run() {
     let output = sandbox.run_command("replay model.m bug.json --deadlock stuck", 1);
     assert_contains(&output.stdout, "Violation: deadlock");
 }
+
+#[test]
+fn a_deadlock_is_not_gone_if_its_only_exit_fails() {
+    let model =
+        r#"var x: 0..2; startstate "init" x := 0; end; rule "add" x < 2 ==> x := x + 1; end;"#;
+    let sandbox = create_schedule(model);
+    for (body, expected, exit_code) in [("x := 0", "gone", 0), ("x := x + 1", "other-violation", 1)]
+    {
+        sandbox.write_file(
+            "model.m",
+            format!(r#"{model} rule "leave" x = 2 ==> {body}; end;"#),
+        );
+        let output = sandbox.run_command("replay model.m schedule.json --json", exit_code);
+        let report = output.parse_json();
+        assert_eq!(report["outcome"], expected);
+        if exit_code == 1 {
+            assert_eq!(report["violation"]["trace"][3]["rule"], "leave");
+        }
+    }
+}

@@ -3,7 +3,7 @@
 use fleetcheck_model::DeadlockMode;
 
 use crate::{
-    Binding, ConditionId, Declaration, Effect, EvaluationError, Form, Interpreter, Outline,
+    Binding, ConditionId, Declaration, Effect, EvaluationError, Firing, Form, Interpreter, Outline,
     Property, PropertyKind, Violation,
 };
 
@@ -179,35 +179,49 @@ pub(crate) fn check_step<'a, I: Interpreter>(
         .filter_map(check_property)
 }
 
-/// Whether `state` is a deadlock in `mode`, and is not declared terminal.
-pub(crate) fn is_deadlocked<I: Interpreter>(
+/// What keeps a state from being a deadlock.
+pub(crate) enum Exit<State> {
+    None,
+    /// A step leaves the state, it is declared terminal, or deadlock detection is off.
+    Regular,
+    /// Only firings that fail, of which this is the first, with its rule.
+    Failure(usize, Firing<State>),
+}
+
+/// Returns what keeps `state` from being a deadlock in `mode`.
+pub(crate) fn find_exit<I: Interpreter>(
     interpreter: &I,
     state: &I::State,
     mode: DeadlockMode,
-) -> Decided<bool> {
+) -> Decided<Exit<I::State>> {
     if mode == DeadlockMode::Off {
-        return Ok(false);
+        return Ok(Exit::Regular);
     }
+    let mut failure = None;
     for declaration in 0..interpreter.get_outline().rules.len() {
         for firing in interpreter.fire_declaration(declaration, &[], Some(state)) {
-            match firing.effect {
+            match &firing.effect {
                 Effect::Disabled => {}
                 Effect::Fired(next)
                     if mode == DeadlockMode::Stuttering
-                        && interpreter.is_stuttering(state, &next) => {}
+                        && interpreter.is_stuttering(state, next) => {}
                 Effect::Failed(error) if error.is_limit => return Err(error.describe_limit()),
-                _ => return Ok(false),
+                Effect::Failed(_) => _ = failure.get_or_insert(Exit::Failure(declaration, firing)),
+                _ => return Ok(Exit::Regular),
             }
         }
+    }
+    if let Some(failure) = failure {
+        return Ok(failure);
     }
     for property in interpreter.get_properties() {
         if let Form::Terminal(condition) = property.form {
             match interpreter.evaluate_condition(condition, state, state) {
-                Ok(true) => return Ok(false),
+                Ok(true) => return Ok(Exit::Regular),
                 Err(error) if error.is_limit => return Err(error.describe_limit()),
                 _ => {}
             }
         }
     }
-    Ok(true)
+    Ok(Exit::None)
 }

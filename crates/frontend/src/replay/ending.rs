@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use fleetcheck_model::DeadlockMode;
 use itertools::Itertools;
 
-use super::checks::{Decided, Finding, create_finding, is_deadlocked};
+use super::checks::{Decided, Exit, Finding, create_finding, find_exit};
 use super::explanation::{explain_lasso, explain_region};
 use super::goal::Goal;
 use super::lasso::Lasso;
@@ -48,12 +48,14 @@ pub(crate) fn check_deadlock<I: Interpreter>(
         Goal::Deadlock(mode) => mode,
         _ => default,
     };
-    if !is_deadlocked(
-        walk.interpreter,
-        &walk.path.states[walk.path.get_length()],
-        mode,
-    )? {
-        return Ok(());
+    let state = &walk.path.states[walk.path.get_length()];
+    match find_exit(walk.interpreter, state, mode)? {
+        Exit::None => {}
+        // The claimed state still has no successor.
+        Exit::Failure(rule, firing) if matches!(walk.goal, Goal::Deadlock(_)) => {
+            return walk.apply_firing(rule, firing);
+        }
+        Exit::Failure(..) | Exit::Regular => return Ok(()),
     }
     let violation = Violation {
         kind: PropertyKind::Deadlock,

@@ -196,9 +196,13 @@ pub trait Encoding: Send + Sync {
         Vec::new()
     }
 
-    /// Names the parts of rules that a finished search has not fired. `rule_counts` are by lowered rule.
+    /// Names the parts of rules, each with whether a finished search has fired it. `rule_counts` are by lowered rule.
     /// It removes those of the search's `remarks` that only tell which have fired.
-    fn list_unfired_parts(&self, _rule_counts: &[u128], _remarks: &mut Vec<String>) -> Vec<String> {
+    fn list_part_coverage(
+        &self,
+        _rule_counts: &[u128],
+        _remarks: &mut Vec<String>,
+    ) -> Vec<(String, bool)> {
         Vec::new()
     }
 

@@ -231,8 +231,14 @@ impl Job {
                 .push("the POSTCONDITION was not checked, because of --max-depth".to_owned());
         }
         let encoding = &self.compiled.encoding;
-        (common.rules_never_fired)
-            .extend(encoding.list_unfired_parts(&summary.rule_counts, &mut summary.remarks));
+        for (name, has_fired) in
+            encoding.list_part_coverage(&summary.rule_counts, &mut summary.remarks)
+        {
+            match has_fired {
+                true => common.handlers_fired.push(name),
+                false => common.rules_never_fired.push(name),
+            }
+        }
         common.bounds.assumptions.extend(summary.remarks);
         common.bounds.safety_only = settings.is_safety_only();
         common.bounds.reached_max_depth = summary.reached_depth_bound;

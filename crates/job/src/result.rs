@@ -90,6 +90,10 @@ pub struct RunResult {
     /// One entry per rule declaration, in source order.
     pub rule_coverage: Vec<RuleCoverage>,
     pub rules_never_fired: Vec<String>,
+    /// The TLA+ handlers that have fired, such as `HandleAck in Receive`. The others are in
+    /// `rules_never_fired`. Results before version 0.3.0 list none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handlers_fired: Vec<String>,
     pub covers_hit: Vec<String>,
     pub covers_never_hit: Vec<String>,
     /// A hash of the tokens of each declaration, by kind and name, for comparing two runs.
@@ -274,6 +278,7 @@ impl RunResult {
             properties_not_checked: Vec::new(),
             rule_coverage: Vec::new(),
             rules_never_fired: Vec::new(),
+            handlers_fired: Vec::new(),
             covers_hit: Vec::new(),
             covers_never_hit: Vec::new(),
             declaration_hashes: BTreeMap::new(),

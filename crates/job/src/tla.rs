@@ -189,8 +189,12 @@ impl Encoding for TlaEncoding {
         view.into_iter().chain(symmetry).collect()
     }
 
-    fn list_unfired_parts(&self, rule_counts: &[u128], remarks: &mut Vec<String>) -> Vec<String> {
-        self.lowered.list_unfired_handlers(rule_counts, remarks)
+    fn list_part_coverage(
+        &self,
+        rule_counts: &[u128],
+        remarks: &mut Vec<String>,
+    ) -> Vec<(String, bool)> {
+        self.lowered.list_handler_coverage(rule_counts, remarks)
     }
 
     fn compute_digest(&self, checksum: u128) -> u128 {

@@ -12,22 +12,24 @@ use crate::typed::{Header, Span, TypeKind, VariableKind};
 
 /// Maps a label, such as `rule "worker crashes"`, to the normalized text of the declarations with
 /// that kind and name. A constant is described by its value and a variable by its scalars.
-/// The second text holds the headers around the declarations, and the types that they name.
+/// The second text holds the headers around the declarations, and the types that they name. For a
+/// constant, it holds the value as source text, such as the name of an enum member.
 pub fn outline_model(model: &TypedModel) -> BTreeMap<String, [String; 2]> {
     let mut outline = BTreeMap::<String, [String; 2]>::new();
+    for constant in &model.constants {
+        let text = model.types.format_value(constant.type_id, constant.value);
+        let entry = outline
+            .entry(format!("const {}", constant.name))
+            .or_default();
+        entry[0] += &constant.value.to_string();
+        entry[1] += &text;
+    }
     let scopes = ScopeTexts::new(model);
     let mut add_entry = |label: String, text: String, span: Option<Span>| {
         let entry = outline.entry(label).or_default();
         entry[0] += &text;
         entry[1].extend(span.map(|span| scopes.describe_dependencies(span, &text)));
     };
-    for constant in &model.constants {
-        add_entry(
-            format!("const {}", constant.name),
-            constant.value.to_string(),
-            None,
-        );
-    }
     let globals = (model.variables.iter())
         .filter(|variable| matches!(variable.kind, VariableKind::Global { .. }));
     for variable in globals {

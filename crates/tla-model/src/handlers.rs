@@ -166,12 +166,12 @@ pub fn create_remarks(probe: &Rule) -> Vec<String> {
     )
 }
 
-/// Lists the handlers that name no step and have not fired, and removes the others from `remarks`.
-pub fn list_unfired_handlers(
+/// Lists the handlers that name no step, each with whether it has fired. Removes the `remarks` that tell so.
+pub fn list_handler_coverage(
     system: &System,
     rule_counts: &[u128],
     remarks: &mut Vec<String>,
-) -> Vec<String> {
+) -> Vec<(String, bool)> {
     let remarks = Vec::from_iter(remarks.extract_if(.., |it| it.starts_with(REMARK_PREFIX)));
     let fired_rules = (system.rules.iter().zip(rule_counts)).filter(|(_, count)| **count > 0);
     let fired_names = (fired_rules
@@ -182,7 +182,6 @@ pub fn list_unfired_handlers(
     let rules = (system.rules.iter()).chain(system.handler_probes.iter().flatten());
     let names = rules.flat_map(|rule| &rule.handler_names).unique();
     names
-        .filter(|name| !fired_names.contains(name.as_str()))
-        .cloned()
+        .map(|name| (name.clone(), fired_names.contains(name.as_str())))
         .collect()
 }

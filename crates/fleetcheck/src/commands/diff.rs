@@ -85,11 +85,18 @@ fn compare_results(old: &RunResult, new: &RunResult) -> Comparison {
     let (mut added, mut removed, mut changed) = (Vec::new(), Vec::new(), Vec::new());
     let pairs = (old.declaration_hashes.iter())
         .merge_join_by(&new.declaration_hashes, |left, right| left.0.cmp(right.0));
+    // Results of earlier versions have only the definitions and the configuration of a specification.
+    let is_comparable = |label: &str| {
+        has_module_hashes(old) == has_module_hashes(new)
+            || !(["module ", "variable ", "instance "].iter()).any(|it| label.starts_with(it))
+    };
     for pair in pairs {
         match pair {
+            EitherOrBoth::Left((label, _)) | EitherOrBoth::Right((label, _))
+                if !is_comparable(label) => {}
             EitherOrBoth::Left((label, _)) => removed.push(label.clone()),
             EitherOrBoth::Right((label, _)) => added.push(label.clone()),
-            EitherOrBoth::Both(left, right) if has_changed(left.1, right.1) => {
+            EitherOrBoth::Both(left, right) if has_changed(left.0, left.1, right.1) => {
                 changed.push(left.0.clone())
             }
             EitherOrBoth::Both(..) => {}
@@ -116,8 +123,13 @@ fn compare_results(old: &RunResult, new: &RunResult) -> Comparison {
 }
 
 /// Compares the parts that both hashes have. Results of earlier versions have only the first.
-fn has_changed(old_hash: &str, new_hash: &str) -> bool {
-    (old_hash.split('-').zip(new_hash.split('-'))).any(|(old, new)| old != new)
+fn has_changed(label: &str, old_hash: &str, new_hash: &str) -> bool {
+    let mut parts = old_hash.split('-').zip(new_hash.split('-'));
+    match label.starts_with("const ") {
+        // The first part is that of an ordinal, which changes with the other members of an enum.
+        true => parts.last().is_some_and(|(old, new)| old != new),
+        false => parts.any(|(old, new)| old != new),
+    }
 }
 
 /// Lists the properties that the TLA+ configuration of `result` names, and that of `other` does not.
@@ -161,29 +173,46 @@ fn list_rules_fired_only_in(result: &RunResult, other: &RunResult) -> Vec<String
         .collect()
 }
 
-/// Whether `name` is that of a TLA+ handler, such as `HandleAck in Receive`, that fired in `result`.
-/// Only a finished search lists handlers, and only those that never fired. So its action must be as in `other`.
+/// Whether the TLA+ handler `name`, such as `HandleAck in Receive`, has fired in `result`. An edit of
+/// its action may have added or removed the guard without which a handler is a rule, `HandleAck`.
 fn has_fired_handler(result: &RunResult, other: &RunResult, name: &String) -> bool {
-    name.split_once(" in ").is_some_and(|(handler, action)| {
-        // The first half of a hash is that of the definition's own text.
-        let [text_hash, other_text_hash] = [result, other].map(|it| {
-            it.declaration_hashes
-                .get(&format!("definition {action}"))?
-                .split('-')
-                .next()
-        });
-        text_hash == other_text_hash
-            && result.is_conclusive()
-            && result.simulation.is_none()
-            && result
-                .declaration_hashes
-                .contains_key(&format!("definition {handler}"))
-            && result
-                .rule_coverage
-                .iter()
-                .any(|it| it.name == action && it.fired > 0)
-            && !result.rules_never_fired.contains(name)
-    })
+    let is_rule =
+        |result: &RunResult, name: &str| result.rule_coverage.iter().any(|it| it.name == name);
+    let has_fired_rule = |result: &RunResult, name: &str| {
+        (result.rule_coverage.iter()).any(|it| it.name == name && it.fired > 0)
+    };
+    let Some((handler, action)) = name.split_once(" in ") else {
+        let has_fired_as_handler = |result: &RunResult| {
+            (result.handlers_fired.iter()).any(|it| it.split(" in ").next() == Some(name))
+        };
+        return !is_rule(result, name)
+            && has_fired_as_handler(result)
+            && !has_fired_as_handler(other);
+    };
+    if is_rule(other, name) || result.rules_never_fired.contains(name) {
+        return false;
+    }
+    if result.handlers_fired.contains(name)
+        || has_fired_rule(result, handler) && !is_rule(other, handler)
+    {
+        return true;
+    }
+    // A result of an earlier version lists only the handlers that never fired, so the action must be as in `other`.
+    let [text_hash, other_text_hash] = [result, other].map(|it| {
+        let hash = it.declaration_hashes.get(&format!("definition {action}"))?;
+        hash.split('-').next()
+    });
+    !has_module_hashes(result)
+        && text_hash == other_text_hash
+        && result.is_conclusive()
+        && result.simulation.is_none()
+        && (result.declaration_hashes).contains_key(&format!("definition {handler}"))
+        && has_fired_rule(result, action)
+}
+
+/// Whether `result` is that of a TLA+ specification, and of version 0.3.0 or later.
+fn has_module_hashes(result: &RunResult) -> bool {
+    (result.declaration_hashes.keys()).any(|label| label.starts_with("module "))
 }
 
 fn list_covers_hit_only_in(result: &RunResult, other: &RunResult) -> Vec<String> {

@@ -134,3 +134,99 @@ Receive == n < 5 /\ ({handler} \/ HandleTick)"
         json!([])
     );
 }
+
+#[test]
+fn instances_variables_and_assumptions_are_compared() {
+    let sandbox = Sandbox::new("");
+    sandbox.write_module("Strict", "VARIABLE z\nOk == z <= 4");
+    sandbox.write_module("Loose", "VARIABLE z\nOk == z <= 5");
+    sandbox.write_file("Main.cfg", "INIT Init NEXT Next INVARIANT Inv");
+    let body = r"VARIABLES x, y
+ASSUME 1 < 2
+ASSUME Named == 3 < 4
+I == INSTANCE Strict WITH z <- x
+J == INSTANCE Loose WITH z <- y
+K == INSTANCE Strict WITH z <- x
+Init == x = 0 /\ y = 0
+Next == x' = 1 - x /\ y' = y
+Inv == I!Ok /\ J!Ok /\ K!Ok";
+    sandbox.write_module("Main", body);
+    let mut original = sandbox.run_command("check Main.tla --json", 0).parse_json();
+    let edits = [
+        ("x\nInit", "y\nInit", vec!["instance K"]),
+        (
+            "K == INSTANCE Strict",
+            "K == INSTANCE Loose",
+            vec!["instance K"],
+        ),
+        ("1 < 2", "1 < 3", vec!["module Main"]),
+        ("3 < 4", "3 < 5", vec!["definition Named"]),
+        ("WITH z <- y", "WITH (* same *) z<-y", vec![]),
+    ];
+    for ((old, new, expected), run_id) in edits.into_iter().zip(2..) {
+        sandbox.write_module("Main", &body.replace(old, new));
+        sandbox.run_command("check Main.tla", 0);
+        let comparison = compare_runs(&sandbox, &format!("1 {run_id}"));
+        assert_eq!(comparison["changed"], json!(expected), "{new}");
+    }
+    let hashes = original["declaration_hashes"].as_object_mut().unwrap();
+    assert!(hashes.contains_key("variable x"));
+    hashes.retain(|label, _| label.starts_with("definition ") || label == "configuration");
+    sandbox.write_file("earlier.json", original.to_string());
+    assert_eq!(compare_runs(&sandbox, "earlier.json 1")["added"], json!([]));
+}
+
+#[test]
+fn an_enum_constant_is_compared_by_its_name() {
+    let sandbox = Sandbox::new("");
+    for (members, value) in [
+        ("Safe, Fast", "Safe"),
+        ("Fast, Safe", "Fast"),
+        ("Fast, Safe", "Safe"),
+    ] {
+        let text = format!(
+            "type Mode: enum {{{members}}}; const MODE: {value}; var x: boolean;
+            startstate x := MODE = Safe; end; rule x := !x; end;"
+        );
+        sandbox.write_file("model.m", text);
+        sandbox.check_model("", 0);
+    }
+    assert_eq!(
+        compare_runs(&sandbox, "1 2")["changed"],
+        json!(["const MODE"])
+    );
+    assert_eq!(compare_runs(&sandbox, "1 3")["changed"], json!([]));
+}
+
+#[test]
+fn a_handler_that_no_longer_fires_is_listed_after_an_edit_of_its_action() {
+    let sandbox = Sandbox::new("");
+    sandbox.write_file("Main.cfg", "INIT Init NEXT Receive");
+    for (bound, guard) in [(1, r"n < 5 /\"), (1, ""), (9, r"n < 6 /\"), (9, "")] {
+        let body = format!(
+            r"VARIABLE n
+Init == n = 0
+HandleReset == n = {bound} /\ n' = 0
+HandleTick == n < 3 /\ n' = (n + 1) % 3
+Receive == {guard} (HandleReset \/ HandleTick)"
+        );
+        sandbox.write_module("Main", &body);
+        sandbox.run_command("check Main.tla", 0);
+    }
+    for (old, new, expected) in [
+        (1, 2, vec![]),
+        (1, 3, vec!["HandleReset in Receive"]),
+        (2, 3, vec!["HandleReset in Receive"]),
+        (1, 4, vec!["HandleReset"]),
+        (2, 4, vec!["HandleReset"]),
+        (3, 4, vec![]),
+    ] {
+        let comparison = compare_runs(&sandbox, &format!("{old} {new}"));
+        assert_eq!(
+            comparison["rules_no_longer_fired"],
+            json!(expected),
+            "{old} {new}"
+        );
+        assert_eq!(comparison["rules_newly_fired"], json!([]), "{old} {new}");
+    }
+}

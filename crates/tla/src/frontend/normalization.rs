@@ -7,11 +7,14 @@ use itertools::Itertools;
 
 use super::CheckedSpecification;
 use crate::source::is_builtin_source;
-use crate::syntax::lexer::tokenize_text;
+use crate::syntax::ast::{Name, Syntax, Unit};
+use crate::syntax::lexer::{tokenize_modules, tokenize_text};
+use crate::syntax::{Cursor, parse_module};
 use crate::{Builtin, Definition, ExprKind, Span, Specification};
 
 impl CheckedSpecification {
-    /// Maps the label of each definition to its tokens, and to the result of [`describe_body`].
+    /// Maps the label of each definition to its tokens, and to the result of [`describe_body`]. The
+    /// other declarations have only tokens.
     pub fn normalize_definitions(&self) -> BTreeMap<String, [String; 2]> {
         let specification = &self.specification;
         let parts = (specification.definitions.iter())
@@ -33,8 +36,55 @@ impl CheckedSpecification {
                 _ => text,
             };
         }
+        for (label, text) in list_other_declarations(specification) {
+            normalized.entry(label).or_default()[0] += &format!("{text};");
+        }
         normalized
     }
+}
+
+/// Lists the label and the tokens of each module, variable and instance. A module has its
+/// `EXTENDS`, and the instances and assumptions without a name.
+fn list_other_declarations(specification: &Specification) -> Vec<(String, String)> {
+    let sources = (specification.sources.iter().zip(0..))
+        .filter(|&(source, file)| file != 1 && !is_builtin_source(source));
+    // The text of an option has no module, and text after the first module need not be TLA+.
+    let mut pending = sources
+        .flat_map(|(source, file)| tokenize_modules(&source.text, file).unwrap_or_default())
+        .filter_map(|tokens| parse_module(&mut Cursor::new(&tokens)).ok())
+        .collect_vec();
+    let normalize = |syntax: &Syntax| join_tokens(specification.get_source_text(syntax.span));
+    let mut declarations = Vec::new();
+    while let Some(module) = pending.pop() {
+        let create_label = |kind: &str, name: Option<&Name>| match name {
+            Some(name) => format!("{kind} {}", name.text),
+            None => format!("module {}", module.name.text),
+        };
+        let extended = module.extends.iter().map(|it| &it.text).join(",");
+        declarations.push((create_label("module", None), extended));
+        for unit in module.units {
+            match unit {
+                Unit::Variables(names) => declarations.extend(
+                    (names.iter()).map(|it| (create_label("variable", Some(it)), String::new())),
+                ),
+                Unit::Instance(instance) => {
+                    let parameters = instance.parameters.iter().map(|it| &it.name.text).join(",");
+                    let substitutions = (instance.substitutions.iter())
+                        .map(|(name, value)| format!("{} <- {}", name.text, normalize(value)))
+                        .join(",");
+                    let text = format!("({parameters}) {} {substitutions}", instance.module.text);
+                    declarations.push((create_label("instance", instance.name.as_ref()), text));
+                }
+                // An assumption with a name is a definition.
+                Unit::Assumption(None, formula) => {
+                    declarations.push((create_label("module", None), normalize(&formula)))
+                }
+                Unit::Module(submodule) => pending.push(submodule),
+                _ => {}
+            }
+        }
+    }
+    declarations
 }
 
 pub(super) fn join_tokens(text: &str) -> String {

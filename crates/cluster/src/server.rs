@@ -237,7 +237,14 @@ impl Server {
     /// Returns the scheduler's status once the log holds the violations that it announces. A later leader may
     /// have to end their runs before any worker has reported to it.
     async fn read_live_status(&self, run: Option<RunId>) -> Result<LiveStatus, RequestError> {
-        let (state, live) = (self.get_state(), self.scheduler.get_status(run));
+        let (state, mut live) = (self.get_state(), self.scheduler.get_status(run));
+        // A new leader learns the earlier time of a run only from members that have survived.
+        for status in live.runs.iter_mut().chain(&mut live.run) {
+            if let Some(run) = state.get_run(status.run) {
+                let age_ms = get_unix_time_ms().saturating_sub(run.submission.submitted_at_ms);
+                status.elapsed = status.elapsed.max(Duration::from_millis(age_ms));
+            }
+        }
         for run in (state.queue.iter()).filter(|run| run.epoch != 0 && run.announcement.is_none()) {
             let walks = live.get_progress(run.id).and_then(|it| it.walks.as_ref());
             if let Some(walks) = walks.filter(|walks| walks.violation.is_some()) {

@@ -25,7 +25,7 @@ pub struct LiveStatus {
 pub struct RunStatus {
     pub run: RunId,
     pub is_active: bool,
-    /// Time that the run was active. After a restart of all nodes it counts from 0 again.
+    /// Time since the submission, as far as this leader and the run's members know. A node adds what its log knows.
     pub elapsed: Duration,
     /// Epochs under this leader; 0 while the run waits for workers.
     pub epoch_count: u32,

@@ -29,7 +29,7 @@ const CLUSTER_METRICS: &[Metric<ClusterStatus>] = &[
 const RUN_METRICS: &[Metric<RunStatus>] = &[
     ("run_id", "Id of an active run, or of the last one", |run| run.run as f64),
     ("run_active", "1 while the run is active", |run| run.is_active.into()),
-    ("run_elapsed_seconds", "Time under this leader", |run| run.elapsed.as_secs_f64()),
+    ("run_elapsed_seconds", "Time since the submission", |run| run.elapsed.as_secs_f64()),
     ("run_depth", "Last complete level", |run| run.progress.depth.into()),
     ("run_states", "Distinct states", |run| run.progress.state_count as f64),
     ("run_queued_states", "Successors or sets of them that were sent for the next level, with duplicates", |run| run.progress.queued_count as f64),

@@ -127,6 +127,38 @@ fn long_runs_have_their_own_metrics_and_are_listed_first_once_they_end() {
 }
 
 #[test]
+fn the_time_of_a_run_outlasts_its_leader_and_its_worker() {
+    let sandbox = Sandbox::new(LONG_RUNNING);
+    sandbox.set_breakpoint("exploring", 1);
+    let (_launcher, url) = start_cluster(&sandbox, "--workers 3");
+    sandbox.run_command(&format!("submit model.m --space flat {CLUSTER}"), 0);
+    let submission_time = Instant::now();
+    let hits = sandbox.wait_for_hits(1, || false);
+    let read_gauge = |name: &str| {
+        let pattern = regex::Regex::new(&format!(r"(?m)^fleetcheck_{name}\S* (\S+)")).unwrap();
+        let metrics = fetch_url(&format!("{url}metrics"), &[]).1;
+        (pattern.captures(&metrics)).map(|it| it[1].parse::<f64>().unwrap())
+    };
+    let mut leader = None;
+    wait_until(|| {
+        leader = read_gauge("leader_node");
+        leader.is_some()
+    });
+    for &process_id in hits.keys() {
+        kill_process(Pid::from_raw(process_id as i32).unwrap(), Signal::KILL).unwrap();
+    }
+    kill_node(&sandbox, leader.unwrap() as usize);
+    wait_until(|| {
+        // The log has the time of the submission in milliseconds.
+        let min_seconds = submission_time.elapsed().as_secs_f64() - 0.01;
+        let seconds = read_gauge("run_elapsed_seconds");
+        seconds
+            .inspect(|&it| assert!(it >= min_seconds, "{it} < {min_seconds}"))
+            .is_some()
+    });
+}
+
+#[test]
 fn live_page_shows_the_walks_of_a_simulation_and_an_announced_violation() {
     let sandbox = Sandbox::new(DEEP_COUNTER);
     let (_launcher, url) = start_cluster(&sandbox, "--workers 2");

@@ -11,4 +11,6 @@
 | Contradiction 6: a simulation is incomplete and saved | Intended. The same pages name it. |
 | Contradiction 14: a schedule has no `--library`, and `depth` is null | Intended: it holds no paths, and `docs/commands.md` says to repeat the option. `depth` needs `--search levels`. |
 | Contradiction 15: the default of `--symmetry` | `docs/commands.md` names the default with `--por stubborn`. |
-| `runs --json` prints an array | Unchanged, because scripts for released versions read it. It is documented. |
+| `runs --json` prints an array | Unchanged, because scripts for released versions read it. It is documented, and `saved_runs` tests it. No release promised an object for `runs`: its help says "Print JSON". |
+| An index outside an array in a log gives 1 | Intended, as for a value outside its range: the system has exceeded the model. `docs/validation.md` says so, and `validated_values::component_that_no_murphi_state_has_is_invalid` tests it. |
+| A suite's deadline passes an expected violation that a `VIEW` hides from the search | The finished check now has that violation too, so the deadline no longer changes the entry's status. |

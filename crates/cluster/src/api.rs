@@ -90,21 +90,34 @@ pub struct RunStatus {
 impl RunStatus {
     /// See [`Run::get_result`].
     pub fn get_result(&self) -> Result<RunResult, JobError> {
-        self.create_result(false)
+        self.get_result_within(None)
+    }
+
+    /// See [`RunResult::restore_trace_within`] for `memory_limit`.
+    pub fn get_result_within(&self, memory_limit: Option<u64>) -> Result<RunResult, JobError> {
+        self.create_result(false, memory_limit)
     }
 
     /// Returns the result for a caller that ends the run together with its cluster, and saves the
     /// verdict in another log. The verdict may be a violation of random walks.
     pub fn get_final_result(&self) -> Result<RunResult, JobError> {
-        self.create_result(true)
+        self.create_result(true, None)
     }
 
-    fn create_result(&self, has_ended: bool) -> Result<RunResult, JobError> {
+    fn create_result(
+        &self,
+        has_ended: bool,
+        memory_limit: Option<u64>,
+    ) -> Result<RunResult, JobError> {
         Ok(RunResult {
             queue_position: self.create_summary().queue_position,
             ..match self.run.outcome {
-                Some(_) => self.run.get_result()?,
-                None => (self.run).create_result(self.live.get_progress(self.run.id), has_ended)?,
+                Some(_) => self.run.get_result_within(memory_limit)?,
+                None => (self.run).create_result(
+                    self.live.get_progress(self.run.id),
+                    has_ended,
+                    memory_limit,
+                )?,
             }
         })
     }

@@ -1,6 +1,6 @@
 //! Standard output and standard error. Control characters in text are escaped.
 
-use std::io::{IsTerminal, Write};
+use std::io::{self, BufWriter, IsTerminal, Write};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
@@ -61,7 +61,7 @@ pub fn print_value<T: Serialize>(
 
 /// Prints `text` and a newline on stdout.
 pub fn print_stdout(text: &str) -> Result<()> {
-    write_stdout(&escape_controls(text))
+    check_stdout_write(writeln!(std::io::stdout(), "{}", escape_controls(text)))
 }
 
 /// Prints `text` and a newline on stderr.
@@ -72,18 +72,36 @@ pub fn print_stderr(text: &str) {
 
 /// JSON allows DEL and the C1 controls in strings, but a terminal interprets them.
 fn write_json(value: &impl Serialize) -> Result<()> {
-    let mut escaped = String::new();
-    for character in serde_json::to_string(value)?.chars() {
-        match character.is_control() {
-            true => escaped += &format!("\\u{:04x}", u32::from(character)),
-            false => escaped.push(character),
-        }
-    }
-    write_stdout(&escaped)
+    let mut writer = BufWriter::new(std::io::stdout().lock());
+    let mut serializer = serde_json::Serializer::with_formatter(&mut writer, ControlEscaper);
+    let outcome = value.serialize(&mut serializer).map_err(io::Error::from);
+    check_stdout_write(
+        outcome
+            .and_then(|()| writeln!(writer))
+            .and_then(|()| writer.flush()),
+    )
 }
 
-fn write_stdout(text: &str) -> Result<()> {
-    match writeln!(std::io::stdout(), "{text}") {
+/// Also escapes the control characters that JSON allows in a string.
+struct ControlEscaper;
+
+impl serde_json::ser::Formatter for ControlEscaper {
+    fn write_string_fragment<W: Write + ?Sized>(
+        &mut self,
+        writer: &mut W,
+        fragment: &str,
+    ) -> io::Result<()> {
+        fragment
+            .chars()
+            .try_for_each(|character| match character.is_control() {
+                true => write!(writer, "\\u{:04x}", u32::from(character)),
+                false => writer.write_all(character.encode_utf8(&mut [0; 4]).as_bytes()),
+            })
+    }
+}
+
+fn check_stdout_write(outcome: io::Result<()>) -> Result<()> {
+    match outcome {
         // The reader, such as `head`, has exited; the exit code still carries the verdict.
         Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
         outcome => outcome.context("cannot write to stdout"),

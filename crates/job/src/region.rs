@@ -1,6 +1,8 @@
 //! Decides with the engine whether one state leads to the goal of a "stays possible" property.
 
-use fleetcheck_engine::{DeadlockMode, ViolationKind};
+use std::sync::Arc;
+
+use fleetcheck_engine::{DeadlockMode, MemoryLease, ViolationKind};
 use fleetcheck_frontend::{
     Binding, Executable, LowerRequest, RegionAnswer, RegionQuery, SourceModel,
 };
@@ -16,6 +18,7 @@ pub(crate) struct RegionSearch<'a> {
     pub spec: &'a RunSpec,
     pub model: &'a dyn SourceModel,
     pub limits: &'a ReplayLimits,
+    pub lease: &'a Arc<MemoryLease>,
 }
 
 impl RegionSearch<'_> {
@@ -43,10 +46,11 @@ impl RegionSearch<'_> {
         let compiled = run_until_stopped(stop, move || Compiled::new(lowered, thread_count, &flag));
         let compiled = compiled.map_err(|error| error.to_string())?;
         let problem = compiled.create_problem(DeadlockMode::Off, false, &self.spec.options);
-        let summary = run_search(problem, &self.spec.options, self.limits)?.ok_or_else(|| {
-            let state_limit = self.limits.state_limit.unwrap_or(usize::MAX);
-            format!("more than {state_limit} states are reachable from the last state")
-        })?;
+        let summary = run_search(problem, &self.spec.options, self.limits, self.lease)?
+            .ok_or_else(|| {
+                let state_limit = self.limits.state_limit.unwrap_or(usize::MAX);
+                format!("more than {state_limit} states are reachable from the last state")
+            })?;
         let description = compiled.model.get_description();
         let Some(counterexample) = &summary.counterexample else {
             let rules = description.rules.iter().zip(&summary.rule_counts);

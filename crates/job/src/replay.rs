@@ -2,8 +2,10 @@
 
 use std::io::Read;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use fleetcheck_engine::{MemoryLease, MemoryPool};
 use fleetcheck_frontend::{
     Claim, ReplayOptions, ReplayReport, Schedule, SourceModel, StopFlag, ValidationError,
     ValidationOptions, ValidationReport,
@@ -14,7 +16,7 @@ use crate::region::RegionSearch;
 use crate::replay_search::exclude_violation;
 use crate::settings::Settings;
 use crate::sources::add_sources;
-use crate::{JobError, RunOptions, RunSpec};
+use crate::{JobError, RunOptions, RunSpec, get_default_memory_limit};
 
 /// The states that the interpreter explores for a "stays possible" property.
 const MAX_INTERPRETED_STATES: usize = 10_000;
@@ -27,6 +29,7 @@ pub struct ReplayLimits {
     pub state_limit: Option<usize>,
     /// Where states that exceed the memory go. If it is unusable, they all stay in memory.
     pub data_directory: Option<PathBuf>,
+    /// The replay sets it too, at its memory limit.
     pub stop: StopFlag,
 }
 
@@ -51,19 +54,37 @@ pub fn replay_schedule(
         },
         ..spec.clone()
     };
+    let memory_limit = (spec.options.memory_limit).unwrap_or_else(get_default_memory_limit);
+    let lease = MemoryPool::new(memory_limit).create_lease(memory_limit, &limits.stop);
+    let report = run_replay(spec, schedule, limits, &lease);
+    match lease.describe_exhaustion() {
+        Some(reason) => Ok(ReplayReport::create_undecided(&reason)),
+        None => report,
+    }
+}
+
+fn run_replay(
+    spec: &RunSpec,
+    schedule: &Schedule,
+    limits: &ReplayLimits,
+    lease: &Arc<MemoryLease>,
+) -> Result<ReplayReport, JobError> {
     let loaded = load_valid_model(spec, &limits.stop)?;
     let (model, settings) = (loaded.get_source(), Settings::resolve(&loaded, spec)?);
     let search = RegionSearch {
         spec,
         model,
         limits,
+        lease,
     };
     let options = ReplayOptions {
         deadlock: settings.deadlock,
         checks_liveness: settings.checks_liveness(),
         state_limit: get_interpreter_limit(model).min(limits.state_limit.unwrap_or(usize::MAX)),
         search_region: &|query| search.answer_query(query),
-        exclude_violation: &|| exclude_violation(spec, model.get_outline(), schedule, limits),
+        exclude_violation: &|| {
+            exclude_violation(spec, model.get_outline(), schedule, limits, lease)
+        },
     };
     let mut report = loaded.get_oracle().replay_schedule(schedule, &options);
     if limits.stop.load(Relaxed) {

@@ -1,10 +1,11 @@
 //! The searches that `replay` leaves to the engine.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, RecvTimeoutError};
 
 use fleetcheck_engine::{
-    DeadlockMode, Engine, MemoryPool, Participant, Problem, Resources, Summary, run_alone,
+    DeadlockMode, Engine, MemoryLease, Participant, Problem, Resources, Summary, run_alone,
 };
 use fleetcheck_frontend::{Claim, Outline, Schedule};
 
@@ -24,6 +25,7 @@ pub(crate) fn exclude_violation(
     outline: &Outline,
     schedule: &Schedule,
     limits: &ReplayLimits,
+    lease: &Arc<MemoryLease>,
 ) -> Result<(), String> {
     let mut spec = RunSpec {
         options: select_check_options(&spec.options, outline, schedule)?,
@@ -37,7 +39,7 @@ pub(crate) fn exclude_violation(
     let describe_error = |error: &dyn ToString| format!("a check fails: {}", error.to_string());
     let result = loop {
         let job = prepare_until(&spec, &limits.stop).map_err(|it| describe_error(&it))?;
-        let summary = (run_search(job.get_problem(), &spec.options, limits))
+        let summary = (run_search(job.get_problem(), &spec.options, limits, lease))
             .map_err(|it| describe_error(&it))?
             .ok_or_else(|| {
                 format!("a check needs more than {state_limit} states (--state-limit)")
@@ -112,6 +114,7 @@ pub(crate) fn run_search(
     problem: Problem,
     options: &RunOptions,
     limits: &ReplayLimits,
+    lease: &Arc<MemoryLease>,
 ) -> Result<Option<Summary>, String> {
     let state_limit = limits.state_limit.map_or(u128::MAX, |limit| limit as u128);
     let directory = limits.data_directory.as_ref().and_then(|parent| {
@@ -123,9 +126,7 @@ pub(crate) fn run_search(
     let resources = Resources {
         thread_count: (options.thread_count).unwrap_or_else(get_default_thread_count),
         memory_limit,
-        memory_lease: Some(
-            MemoryPool::new(memory_limit).create_lease(memory_limit, &Default::default()),
-        ),
+        memory_lease: Some(Arc::clone(lease)),
         directory: directory
             .as_ref()
             .map(|directory| directory.path().to_owned()),

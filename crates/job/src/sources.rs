@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use fleetcheck_engine::{MemoryPool, measure_anonymous_bytes};
 use fleetcheck_frontend::{Outline, Schedule, StopFlag};
 
 use crate::language::LoadedModel;
-use crate::{JobError, RunResult, RunSpec, Violation};
+use crate::{JobError, RunResult, RunSpec, Violation, get_default_memory_limit};
 
 /// Adds, for the line of `violation` and of each step, the declarations that start on it, or else
 /// the line itself.
@@ -76,6 +77,32 @@ impl RunResult {
 
     /// Undoes [`Self::remove_trace`]. `spec` is the specification of the run.
     pub fn restore_trace(&mut self, spec: &RunSpec) -> Result<(), JobError> {
+        self.restore_trace_until(spec, &StopFlag::default())
+    }
+
+    /// As [`Self::restore_trace`], in a process that may use `memory_limit` bytes, or else the default
+    /// limit. An error says why there is no trace.
+    pub fn restore_trace_within(
+        &mut self,
+        spec: &RunSpec,
+        memory_limit: Option<u64>,
+    ) -> Result<(), String> {
+        if (self.violation.as_ref()).is_none_or(|it| it.schedule.is_none() || !it.trace.is_empty())
+        {
+            return Ok(());
+        }
+        let memory_limit = memory_limit.unwrap_or_else(get_default_memory_limit);
+        // A third of the free memory is for the text of the trace. On a node, a trace thus fails before a run does.
+        let trace_limit = memory_limit - memory_limit.saturating_sub(measure_anonymous_bytes()) / 3;
+        let stop = StopFlag::default();
+        let lease = MemoryPool::new(trace_limit).create_lease(trace_limit, &stop);
+        (self.restore_trace_until(spec, &stop)).map_err(|error| match lease.describe_exhaustion() {
+            Some(_) => format!("out of memory, with a memory limit of {memory_limit} bytes"),
+            None => error.to_string(),
+        })
+    }
+
+    fn restore_trace_until(&mut self, spec: &RunSpec, stop: &StopFlag) -> Result<(), JobError> {
         let Some(Violation {
             schedule: Some(schedule),
             trace,
@@ -89,7 +116,7 @@ impl RunResult {
                 |cause| JobError::Internal(format!("the saved schedule does not replay: {cause}"));
             let schedule = Schedule::parse_json(schedule.as_bytes())
                 .map_err(|error| describe(error.to_string()))?;
-            let model = LoadedModel::load(spec, &StopFlag::default())?;
+            let model = LoadedModel::load(spec, stop)?;
             *trace = (model.get_oracle().create_trace(&schedule)).map_err(describe)?;
         }
         Ok(())

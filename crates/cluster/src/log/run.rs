@@ -235,17 +235,26 @@ impl Run {
 
     /// Returns the saved result. Without one, returns an incomplete result that is not saved.
     pub fn get_result(&self) -> Result<RunResult, JobError> {
-        let ending = self.ending.as_ref();
-        let progress = ending.and_then(|ending| ending.progress.as_deref());
-        self.create_result(progress, self.outcome.is_some())
+        self.get_result_within(None)
     }
 
-    /// As [`Self::get_result`], for a search that has reached `progress`. Unless `has_ended`, a
+    /// As [`Self::get_result`]. See [`RunResult::restore_trace_within`] for `memory_limit`.
+    pub(crate) fn get_result_within(
+        &self,
+        memory_limit: Option<u64>,
+    ) -> Result<RunResult, JobError> {
+        let ending = self.ending.as_ref();
+        let progress = ending.and_then(|ending| ending.progress.as_deref());
+        self.create_result(progress, self.outcome.is_some(), memory_limit)
+    }
+
+    /// As [`Self::get_result_within`], for a search that has reached `progress`. Unless `has_ended`, a
     /// violation of random walks is no verdict.
     pub(crate) fn create_result(
         &self,
         progress: Option<&Progress>,
         has_ended: bool,
+        memory_limit: Option<u64>,
     ) -> Result<RunResult, JobError> {
         let Submission {
             spec,
@@ -288,8 +297,8 @@ impl Run {
             JobError::Internal(format!("cannot decompress the saved schedule: {error}"))
         })?;
         result.saved = self.outcome.is_some() && result.is_conclusive();
-        // A later version may refuse the model. The verdict and the schedule remain.
-        if let Err(error) = result.restore_trace(&self.submission.spec)
+        // A later version may refuse the model, and the trace may not fit. The verdict and the schedule remain.
+        if let Err(error) = result.restore_trace_within(&self.submission.spec, memory_limit)
             && let Some(violation) = &mut result.violation
         {
             let note = format!("the trace cannot be shown: {error}");

@@ -157,7 +157,12 @@ fn run_all_nodes(arguments: &UpArguments) -> Result<()> {
         memory_limit: arguments.resources.memory_limit,
     };
     let cluster = LocalCluster::start(config, &options).map_err(mark_invalid)?;
-    start_dashboard(&arguments.dashboard, &cluster.config, Principal::Client)?;
+    start_dashboard(
+        &arguments.dashboard,
+        &cluster.config,
+        Principal::Client,
+        options.memory_limit,
+    )?;
     let mut signals = Signals::new([SIGINT, SIGTERM]).context("cannot handle signals")?;
     print_stdout(&format!(
         "{} nodes are up; use them with --cluster {}, and stop them with Ctrl-C",

@@ -48,7 +48,12 @@ pub fn run_node(role: Role, arguments: &NodeArguments) -> Result<ExitStatus> {
     let create_error = || CommandError::Invalid(format!("cannot start the {role}"));
     let options = create_options(role, config, arguments).with_context(create_error)?;
     let principal = Principal::select_for_node(options.config.get_directory(), options.node_id);
-    start_dashboard(&arguments.dashboard, &options.config, principal)?;
+    start_dashboard(
+        &arguments.dashboard,
+        &options.config,
+        principal,
+        Some(options.memory_limit),
+    )?;
     let node = ClusterNode::start(options).map_err(|error| match error.is::<LogFailure>() {
         true => error.context(create_error().to_string()),
         false => error.context(create_error()),

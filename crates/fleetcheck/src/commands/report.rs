@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use bytesize::ByteSize;
 use clap::Args;
 
 use crate::arguments::LogArguments;
@@ -25,11 +26,19 @@ pub struct ReportArguments {
     output: OutputArguments,
     #[command(flatten)]
     log: LogArguments,
+    /// Memory for deriving the trace of a run in a log [default: 80% of the machine or cgroup]
+    #[arg(long, value_name = "SIZE", value_parser = |text: &str| text.parse().map(|ByteSize(bytes)| bytes))]
+    memory_limit: Option<u64>,
 }
 
 pub fn run_report(arguments: &ReportArguments) -> Result<ExitStatus> {
-    let ReportArguments { run, output, log } = arguments;
-    let result = run.load_result(log)?;
+    let ReportArguments {
+        run,
+        output,
+        log,
+        memory_limit,
+    } = arguments;
+    let result = run.load_result_within(log, *memory_limit)?;
     output.validate_paths(&[])?;
     let sources = list_source_paths(&result, output.list_paths());
     let mut inputs = Vec::from_iter(sources.iter().map(PathBuf::as_path));

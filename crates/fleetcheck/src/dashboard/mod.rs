@@ -51,16 +51,18 @@ pub struct DashboardArguments {
 
 type SharedMonitor = Arc<Mutex<Monitor>>;
 
-/// Serves the status of the cluster on a background thread, if `--http` was given.
+/// Serves the status of the cluster on a background thread, if `--http` was given. `memory_limit` is that
+/// of this process.
 pub fn start_dashboard(
     arguments: &DashboardArguments,
     config: &ClusterConfig,
     principal: Principal,
+    memory_limit: Option<u64>,
 ) -> Result<()> {
     let Some(address) = arguments.http else {
         return Ok(());
     };
-    start_server(address, arguments, config, principal)
+    start_server(address, arguments, config, principal, memory_limit)
         .with_context(|| CommandError::Invalid(format!("cannot serve --http {address}")))
 }
 
@@ -69,6 +71,7 @@ fn start_server(
     arguments: &DashboardArguments,
     config: &ClusterConfig,
     principal: Principal,
+    memory_limit: Option<u64>,
 ) -> Result<()> {
     let token = match &arguments.http_token_file {
         Some(path) => Some(read_text_file(path)?.trim().to_owned()),
@@ -80,7 +83,10 @@ fn start_server(
     let monitor = Arc::new(Mutex::new(Monitor::new(client, config.nodes.clone())));
     let router = Router::new()
         .route("/", get(serve_page))
-        .route("/runs/{id}", get(serve_report))
+        .route(
+            "/runs/{id}",
+            get(move |monitor, id| serve_report(monitor, id, memory_limit)),
+        )
         .route("/metrics", get(serve_metrics))
         .layer(from_fn_with_state(token, access::authorize_request))
         .with_state(monitor.clone());
@@ -138,7 +144,11 @@ async fn serve_page(State(monitor): State<SharedMonitor>, RawQuery(query): RawQu
     use_monitor(monitor, render).await.into_response()
 }
 
-async fn serve_report(State(monitor): State<SharedMonitor>, Path(id): Path<String>) -> Response {
+async fn serve_report(
+    State(monitor): State<SharedMonitor>,
+    Path(id): Path<String>,
+    memory_limit: Option<u64>,
+) -> Response {
     let Ok(handle) = id.parse::<RunHandle>() else {
         let message = format!("{id:?} is neither the id nor the handle of a run");
         return (StatusCode::BAD_REQUEST, message).into_response();
@@ -149,14 +159,18 @@ async fn serve_report(State(monitor): State<SharedMonitor>, Path(id): Path<Strin
     let status = use_monitor(monitor, fetch_run).await;
     let render = move || {
         let _permit = permit;
-        create_report_response(status, handle)
+        create_report_response(status, handle, memory_limit)
     };
     (tokio::task::spawn_blocking(render).await).expect("no request panics")
 }
 
 /// Interprets the model, so it needs the stack of a thread that may block, and must not lock the monitor.
-fn create_report_response(status: Result<RunStatus, ClientError>, handle: RunHandle) -> Response {
-    let (status_code, message) = match status.map(|status| status.get_result()) {
+fn create_report_response(
+    status: Result<RunStatus, ClientError>,
+    handle: RunHandle,
+    memory_limit: Option<u64>,
+) -> Response {
+    let (status_code, message) = match status.map(|status| status.get_result_within(memory_limit)) {
         Ok(Ok(result)) => return Html(render_report(&result).into_string()).into_response(),
         Ok(Err(error)) => (
             StatusCode::NOT_FOUND,

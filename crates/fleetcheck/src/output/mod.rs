@@ -13,13 +13,13 @@ pub mod values;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use fleetcheck_job::RunResult;
 
 use self::text::ScheduleSource;
 use crate::console::{print_stderr, print_value};
-use crate::exit::ExitStatus;
+use crate::exit::{CommandError, ExitStatus};
 use crate::files::{stream_file, validate_outputs, write_file};
 
 /// How a result is shown and exported.
@@ -74,16 +74,23 @@ impl OutputArguments {
 
     /// Writes the report, and the schedule and the ITF trace if `result` has them.
     pub fn write_files(&self, result: &RunResult) -> Result<()> {
-        if let Some((violation, schedule)) = result.violation.as_ref().zip(result.get_schedule()) {
-            if let Some(path) = &self.schedule_out {
-                write_file(path, schedule)?;
-            }
-            if let Some(path) = &self.itf_out {
-                stream_file(path, |writer| itf::write_trace(writer, result, violation))?;
-            }
+        if let Some((path, schedule)) = self.schedule_out.as_ref().zip(result.get_schedule()) {
+            write_file(path, schedule)?;
         }
         if let Some(path) = &self.report {
             write_file(path, &report::render_report(result).into_string())?;
+        }
+        let violation = (result.violation.as_ref()).filter(|_| result.get_schedule().is_some());
+        if let Some((path, violation)) = self.itf_out.as_ref().zip(violation) {
+            let message = format!(
+                "the result has no trace, so {} was not written",
+                path.display()
+            );
+            ensure!(
+                !violation.trace.is_empty(),
+                CommandError::Incomplete(message)
+            );
+            stream_file(path, |writer| itf::write_trace(writer, result, violation))?;
         }
         Ok(())
     }

@@ -49,8 +49,19 @@ impl From<OsString> for RunReference {
 
 impl RunReference {
     pub fn load_result(&self, log: &LogArguments) -> Result<RunResult> {
+        self.load_result_within(log, None)
+    }
+
+    /// See [`RunResult::restore_trace_within`] for `memory_limit`.
+    pub fn load_result_within(
+        &self,
+        log: &LogArguments,
+        memory_limit: Option<u64>,
+    ) -> Result<RunResult> {
         match self {
-            Self::Handle(handle) => Ok(load_run(*handle, log, DEFAULT_TIMEOUT)?.get_result()?),
+            Self::Handle(handle) => {
+                Ok(load_run(*handle, log, DEFAULT_TIMEOUT)?.get_result_within(memory_limit)?)
+            }
             Self::File(path) => parse_result(&read_text_file(path)?).with_context(|| {
                 let path = path.display();
                 CommandError::Invalid(format!("{path} does not hold the result of a run"))

@@ -138,3 +138,35 @@ Next == x' \in {(x * 1103 + 12345) % 400009, (x * 7) % 400009}
         "the sample exhausts the memory"
     );
 }
+
+/// The trace of its violation has 400,000 changes, which take over 200 MB.
+const WIDE_STEPS: &str =
+    "var x: 0..2000; a: array[0..199] of 0..2000; startstate x := 0; clear a; end;
+    rule x < 2000 ==> x := x + 1; for i: 0..199 do a[i] := x end; end; invariant x < 2000;";
+
+#[test]
+fn a_derived_trace_stays_within_the_memory_limit() {
+    let sandbox = Sandbox::new(WIDE_STEPS);
+    sandbox.run_command("check model.m --threads 1 --schedule-out schedule.json", 1);
+    let replay = "replay model.m schedule.json --json --memory-limit";
+    let report = sandbox
+        .run_command(&format!("{replay} 64MiB"), 3)
+        .parse_json();
+    assert_eq!(report["outcome"], "undecided");
+    assert_contains(report["message"].as_str().unwrap(), "out of memory");
+    sandbox.run_command(&format!("{replay} 2GiB"), 1);
+
+    let report = "report 1 --schedule-out saved.json --memory-limit";
+    let output = sandbox.run_command(&format!("{report} 64MiB"), 0);
+    assert_contains(&output.stdout, "the trace cannot be shown: out of memory");
+    assert_eq!(
+        sandbox.read_file("saved.json"),
+        sandbox.read_file("schedule.json")
+    );
+    sandbox.run_command(&format!("{report} 64MiB --itf-out trace.json"), 3);
+    assert!(!sandbox.get_path("trace.json").exists());
+    assert_contains(
+        &sandbox.run_command(&format!("{report} 2GiB"), 0).stdout,
+        "2000.",
+    );
+}

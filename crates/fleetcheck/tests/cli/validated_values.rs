@@ -83,6 +83,8 @@ fn component_that_no_murphi_state_has_is_invalid() {
     );
     for (state, expected_exit_code) in [
         (r#"{"rows[1].is_sent": true}"#, 1),
+        // The system has exceeded the bounds of the model.
+        (r#"{"rows[2].is_sent": false}"#, 1),
         (r#"{"rows[1].is_snet": false}"#, 2),
         (r#"{"rows": [{}, {"is_snet": false}]}"#, 2),
     ] {

@@ -55,6 +55,19 @@ pub struct ReplayReport {
     pub trace: Vec<TraceStep>,
 }
 
+impl ReplayReport {
+    /// Creates a report without a trace.
+    pub fn create_undecided(reason: &str) -> Self {
+        Self {
+            outcome: ReplayStatus::Undecided,
+            message: format!("undecided: {reason}"),
+            inapplicable_step: None,
+            violation: None,
+            trace: Vec::new(),
+        }
+    }
+}
+
 pub struct ReplayOptions<'a> {
     /// The deadlock detection, unless the schedule claims a deadlock.
     pub deadlock: DeadlockMode,
@@ -94,19 +107,9 @@ pub(crate) fn replay_schedule(
     options: &ReplayOptions,
 ) -> ReplayReport {
     let catalogs = Catalogs::new(interpreter.get_outline());
-    let mut report = ReplayReport {
-        outcome: ReplayStatus::Undecided,
-        message: String::new(),
-        inapplicable_step: None,
-        violation: None,
-        trace: Vec::new(),
-    };
     let goal = match Goal::resolve(interpreter, &catalogs, &schedule.violation) {
         Ok(goal) => goal,
-        Err(reason) => {
-            report.message = format!("undecided: {reason}");
-            return report;
-        }
+        Err(reason) => return ReplayReport::create_undecided(&reason),
     };
     let mut walk = Walk::new(interpreter, &catalogs, goal);
     walk.last_index = Some(schedule.steps.len());
@@ -115,11 +118,14 @@ pub(crate) fn replay_schedule(
         walk = Walk::new(interpreter, &catalogs, walk.goal);
         result = run_schedule(&mut walk, schedule, options);
     }
+    let create_interrupted = || ReplayReport::create_undecided("interrupted");
     let Some(trace) = walk.path.create_trace(interpreter) else {
-        report.message = "undecided: interrupted".to_owned();
-        return report;
+        return create_interrupted();
     };
-    report.trace = trace;
+    let mut report = ReplayReport {
+        trace,
+        ..create_interrupted()
+    };
     let unresolved = find_unresolved_step(&catalogs, schedule);
     let other_finding = walk.other_finding.take();
     let mut ambiguity = (walk.ambiguity.take()).or_else(|| find_ambiguity(&catalogs, schedule));
@@ -169,7 +175,12 @@ pub(crate) fn replay_schedule(
         }
     };
     if let Some(violation) = &mut report.violation {
-        violation.trace = report.trace[..=violation.length.unwrap_or_default()].to_vec();
+        let steps = report.trace[..=violation.length.unwrap_or_default()].iter();
+        let steps = steps.map(|step| (!interpreter.is_stopped()).then(|| step.clone()));
+        let Some(trace) = steps.collect() else {
+            return create_interrupted();
+        };
+        violation.trace = trace;
     }
     report
 }

@@ -55,7 +55,7 @@ impl<State> Path<State> {
                 &outline.rules
             };
             let declaration = &declarations[step.declaration];
-            TraceStep {
+            (!interpreter.is_stopped()).then(|| TraceStep {
                 rule: declaration.name.clone(),
                 parameters: declaration.bind_parameters(&step.arguments, outline.notation),
                 arguments: step.arguments.to_vec(),
@@ -63,9 +63,9 @@ impl<State> Path<State> {
                 line: declaration.location.line,
                 actor: get_actor(declaration, &step.arguments, outline.notation),
                 changes,
-            }
+            })
         });
-        Some(steps.collect())
+        steps.collect()
     }
 
     /// Lists the changed fields of each state. All states are split into the same fields.

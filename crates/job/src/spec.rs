@@ -174,7 +174,7 @@ impl RunSpec {
         }
     }
 
-    /// Whether both specifications are equal except for their adjustments.
+    /// Whether both specifications are equal except for their adjustments and libraries.
     pub fn is_same_request(&self, other: &Self) -> bool {
         let mut other = other.replace_adjustments(self.adjustments.clone());
         // The default of a stored run may have another name.
@@ -182,6 +182,8 @@ impl RunSpec {
             other.options.por = self.options.por;
         }
         other.options.has_version1_defaults = self.options.has_version1_defaults;
+        // Older runs record no libraries. `modules` holds what was read from them.
+        other.libraries.clone_from(&self.libraries);
         *self == other
     }
 

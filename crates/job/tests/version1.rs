@@ -33,3 +33,15 @@ fn liveness_turns_deadlock_detection_off_only_in_a_run_of_version_1() {
     );
     assert!(migrated.is_same_request(&current));
 }
+
+#[test]
+fn a_run_that_was_stored_without_its_libraries_matches_its_retry() {
+    let stored = migrate_spec(FINITE_COUNTER);
+    let mut retry = RunSpec {
+        libraries: vec!["library".to_owned()],
+        ..stored.clone()
+    };
+    assert!(stored.is_same_request(&retry));
+    retry.model_text.push('\n');
+    assert!(!stored.is_same_request(&retry));
+}

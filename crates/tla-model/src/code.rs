@@ -91,7 +91,7 @@ pub enum NodeKind {
     /// Indexes [`Routines::functions`].
     Call(usize, Vec<Code>),
     Unchanged(Vec<usize>),
-    /// The negation of `Unchanged`. Under `ENABLED`, a variable that is not assigned can change.
+    /// The negation of `Unchanged`, except that a variable that is not assigned can change.
     Changed(Vec<usize>),
     /// A condition that is false where its operand has an evaluation error. It assigns nothing.
     Attempt(Code),

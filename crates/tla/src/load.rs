@@ -1,6 +1,7 @@
 //! From source files to a `Specification`.
 
 pub(crate) mod compositions;
+mod recursive_functions;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -8,6 +9,7 @@ use std::path::{Path, PathBuf};
 use fleetcheck_frontend::{SourceExcerpt, StopFlag, render_diagnostic};
 
 use self::compositions::hoist_unchanged;
+use self::recursive_functions::mark_recursive_functions;
 use crate::checks::apply_config;
 use crate::config::{Config, Override, Replacement, parse_config, parse_constant};
 use crate::field_names::check_field_names;
@@ -138,6 +140,7 @@ fn fill_specification(
     let module_set = ModuleSet::load(specification, find_module)?;
     specification.name = module_set.root_name.clone();
     let mut formulas = resolve_modules(specification, &module_set, &config)?;
+    mark_recursive_functions(&mut specification.definitions);
     simplify_definitions(specification, &mut formulas);
     check_constants(specification)?;
     let has_level = declare_level(specification, &config, &formulas);

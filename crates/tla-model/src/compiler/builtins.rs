@@ -7,7 +7,7 @@ use super::Compiler;
 use super::environment::{Binding, Context, Entries, Environment, Operator};
 use super::nodes::{create_builtin, create_node};
 use super::operators::{compile_domain, find_recursive_bounds};
-use super::subscripts::{create_changed, create_unchanged};
+use super::subscripts::{create_changed, create_possible_change, create_unchanged};
 use crate::code::{Code, NodeKind};
 
 pub(super) fn compile_builtin<'a>(
@@ -95,10 +95,19 @@ pub(super) fn compile_action_builtin<'a>(
             let (old, new) = (compile(0, context)?, compile(0, primed)?);
             create_unchanged(&mut compiler.store, &old, &new)
         }
-        Enabled => create_builtin(
-            Enabled,
-            [compile(0, get_enabled_context(context, operands))?],
-        ),
+        Enabled => {
+            let context = get_enabled_context(context, operands);
+            let action = match &operands[0].kind {
+                // No further conjunct can constrain the variables that the action leaves unassigned.
+                ExprKind::Builtin(ActionAndChange, parts) => {
+                    let [action, old, new] = compile_step(compiler, parts, environment, context)?;
+                    let change = create_possible_change(&mut compiler.store, &old, &new);
+                    create_builtin(And, [action, create_test(change)])
+                }
+                _ => compile(0, context)?,
+            };
+            create_builtin(Enabled, [action])
+        }
         MappedVariable
             if context.is_primed
                 && let Some(variable) =
@@ -123,21 +132,17 @@ pub(super) fn compile_action_builtin<'a>(
                 ],
             )
         }
-        ActionOrStutter | ActionAndChange => {
-            let action = compile(0, context)?;
-            let (old, new) = (compile(1, context)?, compile(1, primed)?);
-            let subscript = match builtin {
-                ActionOrStutter => create_unchanged(&mut compiler.store, &old, &new),
-                _ => create_changed(&mut compiler.store, &old, &new, context.is_under_enabled()),
-            };
-            match builtin {
-                // A subscript that cannot be compared is an error only if the action is false.
-                ActionOrStutter => {
-                    let is_stuttering = create_node(NodeKind::Attempt(subscript.clone()));
-                    create_builtin(Or, [is_stuttering, action, subscript])
-                }
-                _ => create_builtin(And, [action, create_test(subscript)]),
-            }
+        ActionOrStutter => {
+            let [action, old, new] = compile_step(compiler, operands, environment, context)?;
+            let subscript = create_unchanged(&mut compiler.store, &old, &new);
+            // A subscript that cannot be compared is an error only if the action is false.
+            let is_stuttering = create_node(NodeKind::Attempt(subscript.clone()));
+            create_builtin(Or, [is_stuttering, action, subscript])
+        }
+        ActionAndChange => {
+            let [action, old, new] = compile_step(compiler, operands, environment, context)?;
+            let change = create_changed(&mut compiler.store, &old, &new);
+            create_builtin(And, [action, create_test(change)])
         }
         // The items of a recursive function may use its domain.
         Domain if let Some((bounds, function)) = recursive_bounds => {
@@ -162,6 +167,24 @@ pub(super) fn compile_action_builtin<'a>(
         },
         _ => return Ok(None),
     }))
+}
+
+/// Compiles the `operands` of `[A]_v` or `<<A>>_v` to `A`, `v` and `v'`.
+fn compile_step<'a>(
+    compiler: &mut Compiler<'a>,
+    operands: &'a [Expr],
+    environment: &Environment<'a>,
+    context: Context,
+) -> Result<[Code; 3]> {
+    let primed = Context {
+        is_primed: true,
+        ..context
+    };
+    Ok([
+        compiler.compile_expression(&operands[0], environment, context)?,
+        compiler.compile_expression(&operands[1], environment, context)?,
+        compiler.compile_expression(&operands[1], environment, primed)?,
+    ])
 }
 
 /// Negates `condition` twice, which keeps it one test, and not assignments and branches of an action.

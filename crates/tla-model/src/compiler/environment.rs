@@ -24,10 +24,6 @@ pub struct Context {
 impl Context {
     /// The low bits of `step_id`, which count the enclosing `ENABLED` operators.
     pub const DEPTH_BITS: u32 = 16;
-
-    pub fn is_under_enabled(self) -> bool {
-        self.step_id.trailing_zeros() < Self::DEPTH_BITS
-    }
 }
 
 /// An expression with parameters, in the environment of its free locals.

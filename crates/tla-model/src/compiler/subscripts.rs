@@ -71,19 +71,48 @@ pub fn create_unchanged(store: &mut Store, old: &Code, new: &Code) -> Code {
     }
 }
 
-/// Creates the negation of [`create_unchanged`]. A component that changes does not hide an error in
-/// another. Under `ENABLED` the primed components need no value, since variables may be unassigned.
-pub fn create_changed(store: &mut Store, old: &Code, new: &Code, is_under_enabled: bool) -> Code {
+/// Returns a condition that is false unless the evaluation of `code` fails.
+fn create_check(code: &Code) -> Code {
+    create_builtin(Builtin::NotEqual, [code.clone(), code.clone()])
+}
+
+fn create_inequality(pair: [Code; 2]) -> Code {
+    create_builtin(Builtin::Not, [create_builtin(Builtin::Equal, pair)])
+}
+
+/// Creates the negation of [`create_unchanged`]. A component that changes hides neither an error in
+/// another nor an unassigned variable.
+pub fn create_changed(store: &mut Store, old: &Code, new: &Code) -> Code {
+    let (mut checks, mut disjuncts) = (Vec::new(), Vec::new());
+    for component in list_components(store, old, new) {
+        disjuncts.push(match component {
+            Component::Variables(variables) => {
+                if !disjuncts.is_empty() {
+                    let primed = variables
+                        .iter()
+                        .map(|&it| create_node(NodeKind::Primed(it)));
+                    checks.extend(primed.map(|it| create_check(&it)));
+                }
+                create_builtin(Builtin::Not, [create_node(NodeKind::Unchanged(variables))])
+            }
+            Component::Expression(pair) => {
+                checks.extend(pair.iter().map(create_check));
+                create_inequality(pair)
+            }
+        });
+    }
+    create_builtin(Builtin::Or, [checks, disjuncts].concat())
+}
+
+/// Like [`create_changed`], for `ENABLED <<A>>_v`, where a variable that `A` leaves unassigned can change.
+pub fn create_possible_change(store: &mut Store, old: &Code, new: &Code) -> Code {
     let (mut checks, mut disjuncts) = (Vec::new(), Vec::new());
     for component in list_components(store, old, new) {
         disjuncts.push(match component {
             Component::Variables(variables) => create_node(NodeKind::Changed(variables)),
             Component::Expression(pair) => {
-                let required = pair[is_under_enabled.into()..].iter();
-                checks.extend(
-                    required.map(|it| create_builtin(Builtin::NotEqual, [it.clone(), it.clone()])),
-                );
-                create_builtin(Builtin::Not, [create_builtin(Builtin::Equal, pair)])
+                checks.push(create_check(&pair[1]));
+                create_inequality(pair)
             }
         });
     }

@@ -21,7 +21,7 @@ pub(super) fn apply_function(
     function: &Node,
     key: &Node,
 ) -> Fallible<Value> {
-    if function.is_pointwise {
+    if function.is_pointwise || calls::Calls::is_thunk(function, &evaluator.registers) {
         let key = evaluator.evaluate(key)?;
         return apply_keys(evaluator, function, &[key]);
     }

@@ -1,15 +1,16 @@
 //! Calls of recursive operators.
 
-use std::ops::Range;
 use std::sync::Arc;
 
+use fleetcheck_tla::Binder;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::Evaluator;
 use super::branches::run_branch;
 use super::guards::{GuardMode, evaluate_guard};
-use crate::code::{Code, Function, Node, NodeKind, Register};
+use crate::code::{Code, Function, Node, NodeKind};
+use crate::compiler::nodes::remove_caches;
 use crate::fault::{Fallible, Fault, MAX_CALL_DEPTH, grow_stack, require};
 use crate::memo::Stamp;
 use crate::value::Value;
@@ -27,7 +28,8 @@ const HIT_WEIGHT: i64 = 4;
 pub(super) struct Calls {
     /// The registers that the active calls have overwritten.
     saved_registers: Vec<(Value, Stamp)>,
-    pub depth: usize,
+    /// The index in `Routines::functions` of each active call, outermost first.
+    active_functions: Vec<usize>,
     /// By function, its misses minus its weighted hits in `results`.
     miss_scores: FxHashMap<usize, i64>,
     /// The arguments of the active calls that are passed by name.
@@ -54,6 +56,24 @@ impl Calls {
         Some(self.thunks[registers[register].0.to_thunk()?].clone())
     }
 
+    /// Whether `node` is an argument that is passed by name.
+    #[inline]
+    pub fn is_thunk(node: &Node, registers: &[(Value, Stamp)]) -> bool {
+        matches!(node.kind, NodeKind::Local(it) if registers[it].0.to_thunk().is_some())
+    }
+
+    #[inline]
+    pub fn get_depth(&self) -> usize {
+        self.active_functions.len()
+    }
+
+    /// Whether `argument` is a recursive function within one of its own items, as `F` in
+    /// `F[i \in S] == Sum(F, i)`. It then has no value as a whole.
+    fn is_self_reference(&self, argument: &Code) -> bool {
+        matches!(&remove_caches(argument).kind, NodeKind::Binder(Binder::Function, _, item)
+            if matches!(item.kind, NodeKind::Call(index, _) if self.active_functions.contains(&index)))
+    }
+
     pub fn count_bytes(&self) -> usize {
         self.results.len() * 64
     }
@@ -63,7 +83,7 @@ impl Calls {
 pub(super) fn may_be_unused(evaluator: &mut Evaluator, fault: Fault) -> bool {
     match fault {
         // Retries within an endless recursion would take exponential time.
-        Fault::CallDepth => evaluator.calls.depth == 0 && evaluator.recover_from_limit(),
+        Fault::CallDepth => evaluator.calls.get_depth() == 0 && evaluator.recover_from_limit(),
         _ => evaluator.is_recoverable(fault),
     }
 }
@@ -93,6 +113,7 @@ fn bind_arguments<T>(
         }
         let result = evaluator.attempt_evaluation(|evaluator| {
             require(!function.by_name_parameters.contains(&index))?;
+            require(!evaluator.calls.is_self_reference(argument))?;
             let value = evaluator.evaluate_lazily(argument)?;
             if mode == ArgumentMode::Guard
                 && matches!(value, Value::TRUE | Value::FALSE)
@@ -175,27 +196,28 @@ pub(super) fn enter_reference<T>(
         ArgumentMode::Guard,
         |evaluator, values| {
             evaluator.count_step()?;
-            enter_function(evaluator, &function.registers, &values, |it, _| {
+            enter_function(evaluator, *index, &values, |it, _| {
                 visit(it, &function.body)
             })
         },
     ))
 }
 
-/// Runs `body` with `arguments` in the first of `registers`. Its argument is the index of the
+/// Runs `body` with `arguments` in the first registers of function `index`. Its argument is the index of the
 /// caller's registers in `Calls::saved_registers`.
 fn enter_function<T>(
     evaluator: &mut Evaluator,
-    registers: &Range<Register>,
+    index: usize,
     arguments: &[Value],
     body: impl FnOnce(&mut Evaluator, usize) -> Fallible<T>,
 ) -> Fallible<T> {
     evaluator.charge_budget(|_| 0)?;
+    let registers = evaluator.routines.functions[index].registers.clone();
     let (calls, frame) = (
         &mut evaluator.calls,
         &mut evaluator.registers[registers.clone()],
     );
-    if calls.depth >= MAX_CALL_DEPTH {
+    if calls.get_depth() >= MAX_CALL_DEPTH {
         return Err(Fault::CallDepth);
     }
     let start = calls.saved_registers.len();
@@ -203,11 +225,11 @@ fn enter_function<T>(
     for (register, &argument) in frame.iter_mut().zip(arguments) {
         register.0 = argument;
     }
-    calls.depth += 1;
+    calls.active_functions.push(index);
     let result = grow_stack(|| body(evaluator, start));
     let calls = &mut evaluator.calls;
-    calls.depth -= 1;
-    evaluator.registers[registers.clone()].copy_from_slice(&calls.saved_registers[start..]);
+    calls.active_functions.pop();
+    evaluator.registers[registers].copy_from_slice(&calls.saved_registers[start..]);
     calls.saved_registers.truncate(start);
     result
 }
@@ -273,7 +295,7 @@ fn call_with_values(
         }
         *score += 1;
     }
-    let result = enter_function(evaluator, &function.registers, &key.1, |evaluator, _| {
+    let result = enter_function(evaluator, key.0, &key.1, |evaluator, _| {
         evaluator.evaluate_lazily(&function.body)
     })?;
     if is_memoized && evaluator.calls.results.len() < MAX_RESULT_COUNT {
@@ -312,6 +334,6 @@ pub(super) fn call_action(
         evaluator,
         (function, arguments),
         ArgumentMode::Guard,
-        |evaluator, values| enter_function(evaluator, registers, &values, run_body),
+        |evaluator, values| enter_function(evaluator, index, &values, run_body),
     )
 }

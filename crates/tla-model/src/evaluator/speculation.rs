@@ -51,7 +51,7 @@ impl Evaluator {
         assert!(self.budget.is_none(), "budgets do not nest");
         self.budget = Some(Budget {
             step_limit: self.step_count + max_work,
-            depth_limit: MAX_CALL_DEPTH.min(self.calls.depth + MAX_BOUNDED_CALL_DEPTH),
+            depth_limit: MAX_CALL_DEPTH.min(self.calls.get_depth() + MAX_BOUNDED_CALL_DEPTH),
         });
     }
 
@@ -73,7 +73,7 @@ impl Evaluator {
             return Ok(());
         };
         let step_count = self.step_count.saturating_add(count_work(self));
-        if step_count < budget.step_limit && self.calls.depth < budget.depth_limit {
+        if step_count < budget.step_limit && self.calls.get_depth() < budget.depth_limit {
             self.step_count = step_count;
             return Ok(());
         }

@@ -8,10 +8,11 @@ use super::enabled::may_have_primes;
 use super::environment::{Assignment, Context, Frame, StateView};
 use super::evaluator::Environment;
 use super::expressions::{
-    evaluate, evaluate_bool, evaluate_set, select_arm, select_branch, test_all, test_any,
+    evaluate, evaluate_bool, evaluate_set, is_unchanged, select_arm, select_branch, test_all,
+    test_any,
 };
 use super::functions::{apply_lazily, enter_item};
-use super::unchanged::{can_change, solve_unchanged};
+use super::unchanged::solve_unchanged;
 use crate::{
     Binder, Bound, Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Level, Result, State, Value,
     VariableId,
@@ -140,7 +141,8 @@ fn solve_builtin(
         }
         (Builtin::ActionAndChange, [action, subscript]) => {
             solve_formula(action, environment, &mut |context| {
-                Ok(can_change(subscript, environment.with_context(context))? && proceed(context)?)
+                Ok(!is_unchanged(subscript, environment.with_context(context))?
+                    && proceed(context)?)
             })
         }
         (Builtin::Apply, _) => match evaluate_bool(formula, environment) {
@@ -215,7 +217,6 @@ pub fn visit_middle_states(
         next: StateView::Partial(None),
         id: evaluator.create_id(),
         instance: None,
-        is_under_enabled: false,
         ..*context
     };
     let first_environment = environment.with_context(&first_context);

@@ -1,9 +1,10 @@
 //! Actions as predicates.
 
-use super::actions::{complete_state, has_solution, visit_middle_states};
+use super::actions::{complete_state, has_solution, solve_formula, visit_middle_states};
 use super::environment::{Context, Referent, StateView, search_local};
 use super::evaluator::Environment;
 use super::expressions::evaluate_bool;
+use super::unchanged::can_change;
 use crate::{Builtin, Expr, ExprKind, Level, Result};
 
 /// `operands` are those of `Builtin::Enabled`.
@@ -18,11 +19,19 @@ pub fn is_enabled(operands: &[Expr], environment: Environment) -> Result<bool> {
     }
     let context = Context {
         is_existential: true,
-        is_under_enabled: true,
         instance: operands.get(1).map(Expr::get_index),
         ..evaluator.create_context(environment.context.current, StateView::Partial(None))
     };
-    has_solution(&operands[0], environment.with_context(&context))
+    let inner = environment.with_context(&context);
+    match &operands[0].kind {
+        // No further conjunct can constrain the variables that the action leaves unassigned.
+        ExprKind::Builtin(Builtin::ActionAndChange, parts) => {
+            solve_formula(&parts[0], inner, &mut |solved| {
+                can_change(&parts[1], environment.with_context(solved))
+            })
+        }
+        _ => has_solution(&operands[0], inner),
+    }
 }
 
 /// Whether the composition of `operands` holds. The right operand is a condition.

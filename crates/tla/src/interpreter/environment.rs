@@ -188,8 +188,6 @@ pub struct Context<'a> {
     pub instance: Option<usize>,
     /// Only one solution is sought, so a condition without primes short-circuits.
     pub is_existential: bool,
-    /// The step is that of an `ENABLED`, whose action may leave variables unassigned.
-    pub is_under_enabled: bool,
     /// By variable, whether it was assigned before an enclosing composition. Empty outside of those.
     pub kept_variables: &'a [bool],
 }

@@ -78,7 +78,6 @@ impl<'a> ReferenceEvaluator<'a> {
             id,
             instance: None,
             is_existential: false,
-            is_under_enabled: false,
             kept_variables: &[],
         }
     }

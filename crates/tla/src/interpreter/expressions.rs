@@ -14,7 +14,7 @@ use super::sets::{contains_all, contains_value, is_finite_set, select_elements};
 use super::text::{evaluate_message, format_expression, print_message};
 use crate::{
     Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Result, Symbol, Update, Value, collect_set,
-    find_element, list_combinations, test_equality,
+    find_element, list_combinations, list_factors, test_equality,
 };
 
 pub fn evaluate(expression: &Expr, environment: Environment) -> Result<Value> {
@@ -42,10 +42,7 @@ pub fn evaluate(expression: &Expr, environment: Environment) -> Result<Value> {
         }
         ExprKind::RecordSet(fields) => {
             let (keys, sets) = evaluate_fields(fields, environment)?;
-            let sets: Vec<_> = sets
-                .iter()
-                .map(|it| it.expect_set().cloned())
-                .try_collect()?;
+            let sets = list_factors(&sets)?;
             let records = list_combinations(&sets)?;
             collect_set(
                 records.map(|it| Value::create_function(keys.clone(), it)),

@@ -3,7 +3,7 @@
 use super::actions::{Continuation, assign_variable};
 use super::environment::StateView;
 use super::evaluator::Environment;
-use super::expressions::{evaluate, evaluate_primed, is_unchanged, test_any};
+use super::expressions::{evaluate, is_unchanged, test_any};
 use crate::{Builtin, Expr, ExprKind, Result, VariableId};
 
 pub fn solve_unchanged(
@@ -55,7 +55,7 @@ fn solve_all_unchanged(
     })
 }
 
-/// Whether `subscript` changes. Under `ENABLED`, a variable that the action leaves open can.
+/// Whether `subscript` can change in `ENABLED <<A>>_v`, as a variable that `A` leaves unassigned can.
 /// A component that changes does not hide an error in another.
 pub fn can_change(subscript: &Expr, environment: Environment) -> Result<bool> {
     validate_components(subscript, environment)?;
@@ -69,13 +69,8 @@ fn validate_components(subscript: &Expr, environment: Environment) -> Result<()>
         ExprKind::Builtin(Builtin::Tuple, elements) => {
             (elements.iter()).try_for_each(|it| validate_components(it, environment))
         }
-        _ => (environment.enter_expansion(subscript, validate_components)).unwrap_or_else(|| {
-            evaluate(subscript, environment)?;
-            if !environment.context.is_under_enabled {
-                evaluate_primed(subscript, environment)?;
-            }
-            Ok(())
-        }),
+        _ => (environment.enter_expansion(subscript, validate_components))
+            .unwrap_or_else(|| evaluate(subscript, environment).map(drop)),
     }
 }
 

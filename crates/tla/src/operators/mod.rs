@@ -35,6 +35,13 @@ pub fn list_combinations(sets: &[Arc<[Value]>]) -> Result<impl Iterator<Item = V
         .multi_cartesian_product())
 }
 
+/// Returns the elements of each of the `factors` of a product. As in TLC, the factors after an
+/// empty one need not be sets, and are omitted.
+pub(crate) fn list_factors(factors: &[Value]) -> Result<Vec<Arc<[Value]>>> {
+    let sets = factors.iter().map(|it| it.expect_set().cloned());
+    (sets.take_while_inclusive(|it| it.as_ref().is_ok_and(|set| !set.is_empty()))).collect()
+}
+
 /// Fails once `stop` is set.
 #[inline]
 pub(crate) fn check_stop(stop: &AtomicBool) -> Result<()> {
@@ -104,9 +111,7 @@ pub fn apply_builtin(
             create_checked_set(sets.into_iter().flat_map(|set| set.iter().cloned()))?
         }
         (Product, _) => {
-            let sets: Vec<_> = (0..operands.len())
-                .map(|it| get_set(it).cloned())
-                .try_collect()?;
+            let sets = list_factors(operands)?;
             collect_set(
                 list_combinations(&sets)?.map(|it| Value::Tuple(it.into())),
                 stop,
@@ -114,7 +119,7 @@ pub fn apply_builtin(
         }
         (FunctionSet, _) => {
             let keys = get_set(0)?;
-            let sets = vec![get_set(1)?.clone(); keys.len()];
+            let sets = list_factors(&vec![operands[1].clone(); keys.len()])?;
             let functions = list_combinations(&sets)?;
             collect_set(
                 functions.map(|it| Value::create_function(keys.clone(), it)),

@@ -26,6 +26,6 @@ were run in both checkers. Ten are verified although TLC fails, and each of thos
 | `[1 \div x = 1]_x` on a step that keeps `x` | It is a disjunction with `UNCHANGED x`. |
 
 Likewise, `UNCHANGED C(y)!vars` and `Id(y)' = y` have [the meaning of their expansion](tla-unchanged-operator-internal-error.md).
-Two other differences hid errors. That of [disabled fair actions](tla-disabled-fair-action-hides-type-error.md) is fixed, and that of
-[compositions](tla-composition-keeps-unassigned-variable.md) is a known issue. Liveness ignores the behaviours that leave a constraint in TLC too, and
+Two other differences hid errors, and are fixed: that of [disabled fair actions](tla-disabled-fair-action-hides-type-error.md), and that of
+[compositions](tla-composition-keeps-unassigned-variable.md). Liveness ignores the behaviours that leave a constraint in TLC too, and
 a proof has no effect on the states.

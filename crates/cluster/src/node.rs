@@ -15,7 +15,7 @@ use fleetcheck_engine::MemoryPool;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
-use tokio::task::JoinSet;
+use tokio::task::{JoinError, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use crate::NodeId;
@@ -73,6 +73,8 @@ struct Services {
 pub struct ClusterNode {
     runtime: Runtime,
     member: Arc<LogMember>,
+    /// The node stops if one of them panics. Without it, the node would look healthy and do no work.
+    tasks: JoinSet<()>,
     log_path: PathBuf,
 }
 
@@ -89,20 +91,29 @@ impl ClusterNode {
             .enable_all()
             .build()?;
         let log_path = options.data_directory.join(LOG_FILE_NAME);
-        let member = runtime.block_on(start_services(options, &log_path, memory_pool))?;
+        let mut tasks = JoinSet::new();
+        let member =
+            runtime.block_on(start_services(options, &log_path, memory_pool, &mut tasks))?;
         Ok(Self {
             runtime,
             member,
+            tasks,
             log_path,
         })
     }
 
-    /// Runs until the log fails or the leader refuses this node, and returns the cause. If the log is
+    /// Runs until the log fails, a task panics or the leader refuses this node, and returns the cause. If the log is
     /// outdated, the process executes its command line again.
     pub fn run(self) -> anyhow::Error {
-        let (runtime, member) = (self.runtime, self.member);
+        let (runtime, member, mut tasks) = (self.runtime, self.member, self.tasks);
         let running_member = member.clone();
-        let result = runtime.block_on(runtime.spawn(async move { running_member.run().await }));
+        let log_task = runtime.spawn(async move { running_member.run().await });
+        let result = runtime.block_on(async {
+            tokio::select! {
+                result = log_task => result,
+                error = wait_for_panic(&mut tasks) => Err(error),
+            }
+        });
         let error = result.unwrap_or_else(anyhow::Error::new);
         if !error.is::<OutdatedLog>() {
             runtime.shutdown_background();
@@ -120,6 +131,15 @@ impl ClusterNode {
         let Err(restart_error) = restart_without_log(&self.log_path, run_count, &error);
         anyhow::Error::new(restart_error).context(format!("{error}, and cannot be replaced"))
     }
+}
+
+async fn wait_for_panic(tasks: &mut JoinSet<()>) -> JoinError {
+    while let Some(result) = tasks.join_next().await {
+        if let Err(error) = result {
+            return error;
+        }
+    }
+    std::future::pending().await
 }
 
 /// Renames the log, because it may hold results that no other node has.
@@ -145,6 +165,7 @@ async fn start_services(
     options: NodeOptions,
     log_path: &Path,
     memory_pool: Arc<MemoryPool>,
+    tasks: &mut JoinSet<()>,
 ) -> Result<Arc<LogMember>> {
     let (config, node_id) = (options.config, options.node_id);
     let node = (config.get_node(node_id).cloned())
@@ -175,7 +196,7 @@ async fn start_services(
         .await
         .map_err(mark_log_failure)?;
     tracing::info!(node_id, role = %node.role, address = node.address, build = options.build_id, "started");
-    tokio::spawn(
+    tasks.spawn(
         member
             .membership
             .clone()
@@ -196,13 +217,13 @@ async fn start_services(
     };
     let services = Services {
         acceptor,
-        worker: WorkerHandle::start(context),
+        worker: WorkerHandle::start(context, tasks),
         server: Server {
             member: member.clone(),
-            scheduler: Scheduler::start(member.clone()),
+            scheduler: Scheduler::start(member.clone(), tasks),
         },
     };
-    tokio::spawn(accept_connections(listener, Arc::new(services)));
+    tasks.spawn(accept_connections(listener, Arc::new(services)));
     Ok(member)
 }
 
@@ -286,4 +307,33 @@ pub fn bind_listener(address: &str) -> Result<std::net::TcpListener> {
         Ok(listener)
     };
     bind().with_context(|| format!("cannot listen on {address}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::{NodeConfig, VoterPolicy};
+
+    #[test]
+    fn a_panic_in_a_task_stops_the_node() {
+        let directory = tempfile::tempdir().unwrap();
+        let listener = bind_listener("127.0.0.1:0").unwrap();
+        let nodes = vec![NodeConfig {
+            role: Role::Coordinator,
+            address: listener.local_addr().unwrap().to_string(),
+        }];
+        let mut node = ClusterNode::start(NodeOptions {
+            config: ClusterConfig::create(directory.path(), nodes, VoterPolicy::All, true).unwrap(),
+            node_id: 0,
+            build_id: "test",
+            data_directory: directory.path().to_owned(),
+            listener,
+            thread_count: 1,
+            memory_limit: 1 << 30,
+        })
+        .unwrap();
+        (node.tasks).spawn_on(async { panic!("planted") }, node.runtime.handle());
+        let error = node.run();
+        assert!(error.to_string().contains("planted"), "{error}");
+    }
 }

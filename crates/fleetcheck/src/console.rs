@@ -16,6 +16,8 @@ pub fn start_logging(default_filter: &str) {
     tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::new(filter.as_deref().unwrap_or(default_filter)))
         .with_writer(std::io::stderr)
+        // The report of a failed write uses `eprintln!`, which then panics.
+        .log_internal_errors(false)
         .with_ansi(std::io::stderr().is_terminal())
         .init();
 }

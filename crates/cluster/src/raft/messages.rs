@@ -68,6 +68,12 @@ pub enum Request {
     Import(Vec<Command>),
     /// Asks for the receiver's log, if it follows a leader and has the sender's settled generation.
     GetSummary,
+    /// Asks how many of these nodes, each with its address, answer a [`Request::CallBack`] of the receiver.
+    Probe(Vec<(NodeId, String)>),
+    /// Asks the receiver to call the sender, which has this id and address.
+    CallBack(NodeId, String),
+    /// Asks for [`Reply::Done`]. The bytes are padding.
+    Ping(Vec<u8>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -93,6 +99,7 @@ pub enum Reply {
     /// The receiver has a log, and is still verifying it.
     Loading,
     Summary(LogSummary),
+    ReachableCount(usize),
 }
 
 /// A node's answer to a poll.

@@ -24,6 +24,7 @@ mod lost_removals;
 mod membership;
 mod membership_manager;
 mod messages;
+mod reachability;
 mod replica;
 mod router;
 mod service;
@@ -38,6 +39,7 @@ mod voter_poll;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::Result;
 use tokio::sync::watch;
@@ -47,7 +49,7 @@ pub use self::disk::Disk;
 use self::election::Elections;
 use self::generation::GenerationFence;
 pub use self::generation::OutdatedLog;
-use self::handover::hand_over_leadership;
+use self::handover::{hand_over_if_partitioned, hand_over_leadership};
 use self::history_guard::HistoryGuard;
 use self::import::RunImporter;
 pub use self::import::rename_outdated_log;
@@ -137,6 +139,7 @@ impl LogMember {
             error = self.service.importer.import_renamed_logs(self.get_build_id()) => error,
             error = lost_removals::monitor_removals(replica, &self.membership) => error,
             error = hand_over_leadership(replica, &self.membership, self.watch_state()) => error,
+            error = hand_over_if_partitioned(replica, &self.membership) => error,
         }
     }
 
@@ -192,6 +195,11 @@ impl LogMember {
     /// Waits until more than a third of all nodes hold the applied state, or else says how many do.
     pub async fn wait_for_copies(&self) -> Result<(), String> {
         copies::wait_for_copies(&self.replica, &self.membership).await
+    }
+
+    /// Records how many workers have a session with this node's scheduler.
+    pub fn set_worker_session_count(&self, count: usize) {
+        (self.replica.worker_session_count).store(count, Ordering::Relaxed);
     }
 
     pub fn get_generations(&self) -> Generations {

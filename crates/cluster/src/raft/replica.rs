@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use anyhow::Result;
 use openraft::async_runtime::WatchReceiver;
@@ -77,6 +77,8 @@ pub struct Replica {
     pub is_restore_pending: AtomicBool,
     /// A peer has refused this node's credential as that of a removed node.
     pub is_refused: AtomicBool,
+    /// The number of workers that have a session with this node's scheduler, while it leads.
+    pub worker_session_count: AtomicUsize,
     /// When the last successful confirmation of this node's leadership began.
     confirmed_at: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -131,6 +133,7 @@ impl Replica {
             gate: Gate::new(),
             is_restore_pending: false.into(),
             is_refused: false.into(),
+            worker_session_count: 0.into(),
             replacement_cause: watch::Sender::default(),
             confirmed_at: None.into(),
             leadership: Leadership::new(timing.lease),

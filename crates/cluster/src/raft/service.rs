@@ -21,6 +21,7 @@ use super::membership_manager::MembershipManager;
 use super::messages::{
     Admission, CallFrame, MAX_FRAME_BYTES, Message, Reply, ReplyFrame, Request, Target,
 };
+use super::reachability::{call_back, count_reachable_nodes};
 use super::replica::Replica;
 use super::types::{LogId, Snapshot, Types, Vote};
 use crate::log::Leader;
@@ -263,6 +264,11 @@ impl LogService {
                 position.leader.filter(|_| position.is_confirmed)?;
                 Reply::Summary(self.replica.read_summary().await?)
             }
+            Request::Probe(nodes) => {
+                Reply::ReachableCount(count_reachable_nodes(&self.replica, nodes).await)
+            }
+            Request::CallBack(node, address) => call_back(&self.replica, *node, address).await?,
+            Request::Ping(_) => Reply::Done,
             Request::Import(commands) => self.importer.commit_batch(commands.clone()).await?,
             Request::Campaign => {
                 self.elections.request_campaign();

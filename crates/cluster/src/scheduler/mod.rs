@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use fleetcheck_protocol::status::LiveStatus;
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 pub(crate) use self::admission::compute_max_queue_length;
@@ -30,10 +31,10 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    /// Starts the scheduler on the current runtime.
-    pub fn start(log: Arc<LogMember>) -> Self {
+    /// Starts the scheduler in `tasks`.
+    pub fn start(log: Arc<LogMember>, tasks: &mut JoinSet<()>) -> Self {
         let (publisher, terms) = watch::channel(None);
-        tokio::spawn(lead_terms(log, publisher));
+        tasks.spawn(lead_terms(log, publisher));
         Self { terms }
     }
 

@@ -108,7 +108,10 @@ impl Term {
             tokio::select! {
                 _ = node_updates.tick() => {
                     let (workers, coordinators) = list_nodes_by_role(&self.log);
-                    self.state.lock().machine.set_nodes(workers, coordinators);
+                    let mut state = self.state.lock();
+                    let connected = state.sessions.keys().filter(|node| workers.contains(node));
+                    self.log.set_worker_session_count(connected.count());
+                    state.machine.set_nodes(workers, coordinators);
                 }
                 _ = ticks.tick() => self.handle_input(|state, now| state.machine.handle_tick(now)),
                 Ok(()) = log_states.changed() => {

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 
 use self::backend::EngineBackend;
 use self::compute::{Signals, spawn_compute_thread};
@@ -57,7 +58,7 @@ struct State {
 
 impl WorkerHandle {
     /// Starts the worker on the current runtime.
-    pub fn start(context: WorkerContext) -> Self {
+    pub fn start(context: WorkerContext, tasks: &mut JoinSet<()>) -> Self {
         let id = WorkerId {
             node: context.node_id,
             incarnation: rand::random(),
@@ -90,8 +91,8 @@ impl WorkerHandle {
             backend,
             tick_interval_shortened: Notify::new(),
         });
-        tokio::spawn(session::maintain_session(driver.clone()));
-        tokio::spawn(run_ticks(driver.clone()));
+        tasks.spawn(session::maintain_session(driver.clone()));
+        tasks.spawn(run_ticks(driver.clone()));
         Self(driver)
     }
 

@@ -304,3 +304,17 @@ fn random_faults_within_a_third_lose_no_saved_run() {
             .all(|run| run.get_phase() == RunPhase::Verified)
     );
 }
+
+#[test]
+fn nodes_that_cannot_write_to_stderr_finish_a_run() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    (0..4).for_each(|node| cluster.kill_node(node));
+    for node in 0..4 {
+        let path = cluster.nodes[node].data_dir.join("node.log");
+        std::fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink("/dev/full", path).unwrap();
+        cluster.restart_node(node);
+    }
+    cluster.run_command("check model.m --deadline 2m", 0);
+}

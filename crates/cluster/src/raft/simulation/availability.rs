@@ -43,6 +43,15 @@ impl World {
         }
     }
 
+    #[track_caller]
+    fn assert_stable_term(&mut self) {
+        let leader = self.observations.borrow().members[&self.find_leader()].clone();
+        let expected_term = leader.replica.get_term();
+        self.advance_time(FAILOVER_TIMEOUT);
+        self.wait_for_new_runs();
+        assert_eq!(leader.replica.get_term(), expected_term);
+    }
+
     fn partition_link(&mut self, left: NodeId, right: NodeId) {
         self.simulation
             .partition(format_host(left), format_host(right));
@@ -270,4 +279,50 @@ fn continuous_polls_postpone_an_election_for_a_bounded_time() {
     world.observations.borrow_mut().has_continuous_polls = true;
     world.kill_node(world.find_leader());
     world.wait_for_new_runs();
+}
+
+/// The other coordinators keep the quorum of that leader, but it can start no run.
+#[test]
+fn a_leader_that_reaches_no_worker_hands_over_for_good() {
+    for (node_count, voters) in [(5, VoterPolicy::All), (7, VoterPolicy::Coordinators)] {
+        let mut world = World::with_nodes(node_count, voters);
+        world.wait_for_recovery();
+        let first_leader = world.find_leader();
+        (3..node_count).for_each(|worker| world.partition_link(first_leader, worker));
+        world.advance_time(FAILOVER_TIMEOUT);
+        assert_ne!(world.find_leader(), first_leader);
+        world.assert_stable_term();
+    }
+}
+
+#[test]
+fn a_worker_keeps_the_leadership_while_no_coordinator_reaches_the_other_workers() {
+    let mut world = World::with_nodes(9, VoterPolicy::All);
+    world.wait_for_recovery();
+    for coordinator in 0..3 {
+        (5..9).for_each(|worker| world.partition_link(coordinator, worker));
+    }
+    world.advance_time(FAILOVER_TIMEOUT);
+    assert!(world.find_leader() >= 3, "a coordinator leads");
+    world.assert_stable_term();
+}
+
+#[test]
+fn workers_that_are_down_cause_no_handover() {
+    let mut world = World::with_nodes(5, VoterPolicy::All);
+    world.wait_for_recovery();
+    world.crash_node(3);
+    world.kill_node(4);
+    world.assert_stable_term();
+}
+
+#[test]
+fn a_leader_that_accepts_no_connection_hands_over_for_good() {
+    let mut world = World::with_nodes(6, VoterPolicy::All);
+    world.wait_for_recovery();
+    let first_leader = world.find_leader();
+    world.observations.borrow_mut().unreachable_node = Some(first_leader);
+    world.advance_time(FAILOVER_TIMEOUT);
+    assert_ne!(world.find_leader(), first_leader);
+    world.assert_stable_term();
 }

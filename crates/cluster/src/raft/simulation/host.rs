@@ -86,6 +86,8 @@ pub struct Observations {
     pub are_clients_paused: bool,
     /// Every node is polled again and again by a candidate that never starts an election.
     pub has_continuous_polls: bool,
+    /// The node that closes every connection that it accepts, so that it can only connect outwards.
+    pub unreachable_node: Option<NodeId>,
     /// The node that the leaders are to remove.
     pub removed_node: Option<NodeId>,
     /// The limit on what the caller of each connection sends.
@@ -128,9 +130,12 @@ pub async fn run_host(
         TcpListener::bind(("0.0.0.0", PORT)).await?,
         member.service.clone(),
     );
-    tokio::spawn(async move {
+    let faults = observations.clone();
+    tokio::task::spawn_local(async move {
         while let Ok((stream, _)) = listener.accept().await {
-            tokio::spawn(server.clone().serve_connection(Box::new(stream)));
+            if faults.borrow().unreachable_node != Some(node) {
+                tokio::spawn(server.clone().serve_connection(Box::new(stream)));
+            }
         }
     });
     let error = tokio::select! {

@@ -35,8 +35,9 @@ async fn wait_for_delayed_end(leader: Arc<LogMember>, faults: &RefCell<Observati
         turmoil::partition(format_host(node), format_host(follower));
     }
 
+    let mut tasks = tokio::task::JoinSet::new();
     let server = Server {
-        scheduler: Scheduler::start(leader.clone()),
+        scheduler: Scheduler::start(leader.clone(), &mut tasks),
         member: leader,
     };
     let (client, connection) = tokio::io::duplex(1024);

@@ -120,17 +120,18 @@ pub(super) fn compile_action_builtin<'a>(
             compiler.create_unsupported(expression, Builtin::MAPPED_COMPOSITION)
         }
         Compose => {
-            let create_context = |index| Context {
-                step_id: (last_step_id + index) << Context::DEPTH_BITS,
-                ..context
+            let mut compile_operand = |index: usize| -> Result<Code> {
+                let step_id = (last_step_id + 1 + index) << Context::DEPTH_BITS;
+                let (context, first_register) = (
+                    Context { step_id, ..context },
+                    compiler.routines.register_count,
+                );
+                let code = compiler.compile_expression(&operands[index], environment, context)?;
+                // A later conjunct may run the operand again, on another step.
+                let registers = (first_register..compiler.routines.register_count).collect();
+                Ok(create_node(NodeKind::Scope(registers, code)))
             };
-            create_builtin(
-                Compose,
-                [
-                    compile(0, create_context(1))?,
-                    compile(1, create_context(2))?,
-                ],
-            )
+            create_builtin(Compose, [compile_operand(0)?, compile_operand(1)?])
         }
         ActionOrStutter => {
             let [action, old, new] = compile_step(compiler, operands, environment, context)?;

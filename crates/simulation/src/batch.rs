@@ -291,7 +291,7 @@ impl Walk<'_> {
             && idle_count < idle_limit
             && revisit_count < MAX_REVISIT_COUNT
             && stepper.check_stop().is_ok()
-            && stepper.has_remaining_work()
+            && stepper.begin_step()
         {
             let state = archive.get_state(*node);
             let is_replaying = !replayed_rules.is_empty();

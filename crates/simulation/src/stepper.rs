@@ -9,6 +9,7 @@ use fleetcheck_model::{
     PropertyKind, Transition,
 };
 
+use crate::sequence::WalkBudget;
 use crate::{WalkContext, WalkProblem};
 
 /// How a path ends in a violation after its last state.
@@ -47,8 +48,8 @@ pub struct Stepper {
     ignored_covers: Vec<u8>,
     /// The states in which every rule was fired.
     pub expansion_count: usize,
-    /// A walk takes no further step once [`Expander::count_budget_work`] has reached this.
-    pub work_limit: Option<u64>,
+    /// If given, it bounds each walk.
+    pub budget: Option<WalkBudget>,
     stop: Arc<AtomicBool>,
 }
 
@@ -64,7 +65,7 @@ impl Stepper {
             covers: vec![0; problem.model.get_description().covers.len()],
             ignored_covers: vec![0; problem.model.get_description().covers.len()],
             expansion_count: 0,
-            work_limit: None,
+            budget: None,
             stop: context.stop.clone(),
         }
     }
@@ -82,9 +83,10 @@ impl Stepper {
         }
     }
 
+    /// Precedes each step of a walk, and returns whether its budget allows that.
     #[inline]
-    pub fn has_remaining_work(&mut self) -> bool {
-        (self.work_limit).is_none_or(|limit| self.expander.count_budget_work() < limit)
+    pub fn begin_step(&mut self) -> bool {
+        (self.budget.as_mut()).is_none_or(|budget| budget.charge_step(&mut *self.expander))
     }
 
     /// Returns the first declared invariant that `state` violates, or the failure of a cover.

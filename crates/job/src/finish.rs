@@ -84,14 +84,6 @@ impl Job {
             }
             return self.request_restart(adjustments, "a value lies outside the state layout");
         }
-        // Ranks do not tell apart the states that a symmetry exchanges.
-        if self.model.get_source().has_symmetry()
-            && self.compiled.is_for_sets
-            && self.spec.options.tuning.space.is_none()
-        {
-            adjustments.needs_flat_space = true;
-            return self.request_restart(adjustments, "the schedule needs a search state by state");
-        }
         match Confirmation::new(self).confirm_in_any_order(counterexample)? {
             Some(violation) => Ok(self.create_result(summary, Some(violation))),
             None => {

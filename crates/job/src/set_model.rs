@@ -38,8 +38,7 @@ impl Job {
         let adjustments = &self.spec.adjustments;
         let is_usable = self.compiled.set_layout != SetLayout::None
             && self.spec.options.tuning.space.is_none()
-            && self.violating_prefix.is_none()
-            && !adjustments.needs_flat_space;
+            && self.violating_prefix.is_none();
         let job = is_usable.then(|| self.clone())?;
         Some(SetModelFactory {
             create_model: Arc::new(move |stop, throttle| {

@@ -48,9 +48,6 @@ pub struct Adjustments {
     /// The states that the last search on sets had found when its layout overflowed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub set_state_count: Option<u128>,
-    /// Sets have found a counterexample that their layout selected, so the flat space finds it again.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub needs_flat_space: bool,
     /// The states of a search with symmetry that verified safety. Liveness remains to be checked,
     /// without symmetry.
     pub orbit_count: Option<u128>,

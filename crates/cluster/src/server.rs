@@ -21,6 +21,7 @@ use crate::log::{
 use crate::net::{Stream, split_into_frames};
 use crate::raft::LogMember;
 use crate::scheduler::{Scheduler, compute_max_queue_length};
+use crate::store::Store;
 use crate::{Generation, NodeId, RunId};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -78,7 +79,9 @@ impl Server {
                 Err(error) => Response::Refused(error.to_string()),
             };
             answered_at = Instant::now();
-            timeout(IDLE_TIMEOUT, writer.send_message(&response)).await??;
+            timeout(IDLE_TIMEOUT, writer.queue_message(&response)).await??;
+            drop(response);
+            timeout(IDLE_TIMEOUT, writer.flush()).await??;
         }
     }
 
@@ -267,10 +270,14 @@ impl Server {
     }
 
     async fn get_run(&self, handle: RunHandle) -> Result<Response, RequestError> {
+        /// The decoding of a run takes several times its size, so the runs of a process take turns.
+        static DECODING_LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
         let state = self.get_state();
-        let run = (self.member)
-            .read_store(move |store| store.find_run(&state, handle.id))
-            .await?;
+        let find_run = move |store: &Store| {
+            let _guard = state.has_ended_run(handle.id).then(|| DECODING_LOCK.lock());
+            store.find_run(&state, handle.id)
+        };
+        let run = self.member.read_store(find_run).await?;
         if self.get_state().is_deleted(handle) {
             return Err(RequestError::Invalid(format!(
                 "run {} was deleted",

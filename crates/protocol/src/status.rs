@@ -177,7 +177,10 @@ impl LiveStatus {
     /// Returns the progress of `run`, if it has workers and one of them has reported any.
     pub fn get_progress(&self, run: RunId) -> Option<&Progress> {
         let status = (self.run.iter().chain(&self.runs)).find(|status| status.run == run)?;
-        Some(&status.progress).filter(|it| it.state_count > 0 || it.walks.is_some())
+        // A search that recovers has no states at first, but the levels of its last epoch.
+        let has_levels = (status.progress.ledger_tail.as_ref())
+            .is_some_and(|tail| !tail.unpaged_levels.is_empty() || !tail.update.levels.is_empty());
+        Some(&status.progress).filter(|it| it.state_count > 0 || it.walks.is_some() || has_levels)
     }
 
     /// Removes the ledger entries, which only a result needs.

@@ -334,6 +334,16 @@ fn a_run_that_exhausts_a_coordinator_is_repeated_on_the_workers() {
 }
 
 #[test]
+fn a_run_that_exhausts_the_leader_is_repeated_on_the_other_workers() {
+    let mut harness = Harness::new(2, 2, 1);
+    harness.scheduler.set_leader_node(1);
+    harness.exhaust_member(1, 1);
+    harness.assert_members(1, &[0]);
+    harness.exhaust_member(1, 0);
+    assert!(harness.ended_runs.contains(&1));
+}
+
+#[test]
 fn repeated_runs_beside_a_long_run_do_not_preempt_each_other() {
     let mut harness = Harness::new(2, 2, 1);
     harness.advance_seconds(200);

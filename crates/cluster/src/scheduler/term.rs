@@ -97,6 +97,7 @@ impl Term {
     /// Returns once a leader of another term is known. A term outlasts a loss of its quorum,
     /// because a second state machine in the same term would repeat epoch numbers.
     pub async fn run_term(&self, leader: &Leader) {
+        self.state.lock().machine.set_leader_node(leader.node_id);
         let (mut leaders, mut log_states) = (self.log.watch_leader(), self.log.watch_state());
         leaders.mark_changed();
         log_states.mark_changed();

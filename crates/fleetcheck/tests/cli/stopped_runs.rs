@@ -114,10 +114,19 @@ fn a_cancelled_deep_search_lists_every_closed_level() {
     }
 }
 
-/// The log holds only whole pages of deep levels, and the restarted worker replaces the live status.
+#[test]
+fn a_run_cancelled_during_recovery_keeps_its_depth() {
+    assert_depth_survives_restart(false);
+}
+
 #[test]
 #[should_panic(expected = "the result omits levels that the status has shown")]
-fn known_issue_a_run_cancelled_during_recovery_keeps_its_depth() {
+fn known_issue_a_run_cancelled_after_the_loss_of_its_leader_keeps_its_depth() {
+    assert_depth_survives_restart(true);
+}
+
+/// The log holds only whole pages of deep levels, and the restarted worker replaces the live status.
+fn assert_depth_survives_restart(restarts_every_node: bool) {
     let sandbox = Sandbox::new(DEEP_COUNTER);
     let mut cluster = TestCluster::start(&sandbox, 1);
     sandbox.set_breakpoint("exploring", 40_000);
@@ -126,10 +135,13 @@ fn known_issue_a_run_cancelled_during_recovery_keeps_its_depth() {
     let get_depth =
         |cluster: &TestCluster| Some(cluster.get_status().live.get_progress(run)?.depth);
     wait_until(|| get_depth(&cluster) == Some(level - 1));
-    let worker = cluster.workers[0];
-    cluster.kill_node(worker);
+    let nodes = match restarts_every_node {
+        true => Vec::from_iter(0..cluster.nodes.len()),
+        false => cluster.workers.clone(),
+    };
+    nodes.iter().for_each(|&node| cluster.kill_node(node));
     sandbox.set_breakpoint("inventory", 0);
-    cluster.restart_node(worker);
+    nodes.iter().for_each(|&node| cluster.restart_node(node));
     wait_until(|| get_depth(&cluster) < Some(level - 1));
     cluster.cancel_run(run);
     assert_eq!(

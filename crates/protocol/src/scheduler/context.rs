@@ -33,6 +33,7 @@ pub struct Context {
     /// The current nodes of the cluster, by role.
     pub workers: BTreeSet<NodeId>,
     pub coordinators: BTreeSet<NodeId>,
+    pub leader_node: Option<NodeId>,
     /// Until then, some workers are kept free for small runs.
     pub reserve_until: Duration,
     pub last_epoch: Epoch,

@@ -1,5 +1,5 @@
 //! What happens to a run that lacks memory or disk space. It ends only if no other run, no missing or
-//! late worker and no single full disk can have been the cause.
+//! late worker, no single full disk and no client of the leader can have been the cause.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -25,7 +25,7 @@ pub struct Exhaustion {
     pub has_lost_member: bool,
     /// The smallest epoch since the run last lost its files. States that were placed then may not have moved.
     min_member_count: Option<usize>,
-    /// The nodes that the attempt avoids: those with little free disk space, and coordinators beside a worker.
+    /// The nodes that the attempt avoids: those with little free disk space, coordinators beside a worker, and the leader.
     excluded_nodes: BTreeSet<NodeId>,
     disturbed_count: u32,
     wait: Option<Wait>,
@@ -99,6 +99,9 @@ impl Exhaustion {
                 self.excluded_nodes.extend(coordinators);
             } else if full_nodes.contains(&reporter) {
                 self.excluded_nodes.extend(full_nodes);
+            } else if context.leader_node == Some(reporter) && usable_nodes.len() > 1 {
+                // The leader's answers to clients take memory that no run can spill.
+                self.excluded_nodes.insert(reporter);
             } else if context.has_missing_workers() {
                 self.wait = Some(Wait {
                     outcome,

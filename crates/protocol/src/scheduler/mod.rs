@@ -102,6 +102,11 @@ impl Scheduler {
         (self.context.workers, self.context.coordinators) = (workers, coordinators);
     }
 
+    /// Names the node of this scheduler.
+    pub fn set_leader_node(&mut self, node: NodeId) {
+        self.context.leader_node = Some(node);
+    }
+
     /// `records` are the runs that are new or changed. A new specification restarts a run.
     pub fn handle_log_change(&mut self, now: Duration, records: Vec<RunRecord>, ended: &[RunId]) {
         let context = &mut self.context;
@@ -281,13 +286,22 @@ impl Scheduler {
                 EvictionCause::ConnectionClosed,
             );
         }
-        run.status.progress = update.progress;
+        let previous = std::mem::replace(&mut run.status.progress, update.progress);
         for timing in update.levels {
             run.claim.record_rounds(&timing);
             append_level_timing(&mut run.status.levels, timing);
         }
         if let Err(error) = extend_ledger(&mut run.epochs.ledger, &update.ledger) {
             run.epochs.outcome = Some(Outcome::Internal(error));
+        }
+        // A recovery repeats the levels that form no page yet. They remain in the result of a stopped run.
+        let tail = &mut run.status.progress.ledger_tail;
+        if let Some(previous) = previous.ledger_tail
+            && previous.update.first_level as usize == run.epochs.ledger.len()
+            && (tail.as_ref())
+                .is_none_or(|it| it.unpaged_levels.len() < previous.unpaged_levels.len())
+        {
+            *tail = Some(previous);
         }
         if let Some(since) = (run.epochs.recovering_since).take_if(|_| update.has_new_level)
             && std::mem::take(&mut run.epochs.has_failed)

@@ -308,13 +308,11 @@ impl Server {
         self.member.confirm_leadership().await?;
         // A run moves from the state to the store, so reading in this order misses none.
         let state = self.get_state();
-        let deleted_runs = state.deleted_runs.clone();
+        let listed_state = state.clone();
         let mut runs = (self.member)
-            .read_store(move |store| store.read_summaries(max_count, &deleted_runs))
+            .read_store(move |store| store.list_ended_runs(&listed_state, max_count))
             .await?;
         let live = self.scheduler.get_status(None);
-        // The store may be ahead of `state`, and a listing shows one point in time.
-        runs.retain(|run| state.has_ended_run(run.id));
         runs.extend(state.queue.iter().map(|run| summarize_run(run, &live)));
         runs.sort_by_key(|run| std::cmp::Reverse(run.id));
         runs.truncate(max_count);

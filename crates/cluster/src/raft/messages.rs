@@ -47,7 +47,8 @@ pub enum Request {
     Vote(VoteRequest<Types>),
     /// Ended runs, which precede a snapshot.
     StoreRuns(Vec<Run>),
-    InstallSnapshot(Vote, SnapshotMeta, Applied),
+    /// Only the incarnation that answered [`Request::ListRuns`] is certain to have the ended runs.
+    InstallSnapshot(Vote, SnapshotMeta, Applied, Incarnation),
     TransferLeader(TransferLeaderRequest<Types>),
     /// Asks for a [`Position`].
     Poll {
@@ -89,7 +90,7 @@ pub enum Reply {
     Position(Position),
     Done,
     /// Ids with checksums, in order.
-    StoredRuns(Vec<(RunId, u32)>),
+    StoredRuns(Vec<(RunId, u32)>, Incarnation),
     /// The receiver ignores the request until this incarnation, or this challenge of its history guard, is admitted.
     NotAdmitted(Incarnation),
     /// The announced node must stop, for this reason.

@@ -217,7 +217,8 @@ impl LogService {
                     store.write(Durability::Immediate, |_| Ok(()))?;
                     store.list_checksums()
                 };
-                Reply::StoredRuns(self.replica.disk.run_task(list).await.ok()?)
+                let runs = self.replica.disk.run_task(list).await.ok()?;
+                Reply::StoredRuns(runs, self.replica.gate.incarnation)
             }
             Request::StoreRuns(runs) => {
                 let runs = runs.clone();
@@ -225,7 +226,10 @@ impl LogService {
                 self.replica.disk.run_task(insert).await.ok()?;
                 Reply::Done
             }
-            Request::InstallSnapshot(vote, meta, applied) => {
+            Request::InstallSnapshot(vote, meta, applied, incarnation) => {
+                if *incarnation != self.replica.gate.incarnation {
+                    return None;
+                }
                 self.truncate_superseded_entries(*vote, meta.last_log_id)
                     .await?;
                 let snapshot = Snapshot {

@@ -165,8 +165,8 @@ impl Peer {
         Snapshot { meta, snapshot }: Snapshot,
     ) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
         let call = |request| self.replicate(vote, request, SNAPSHOT_CHUNK_TIMEOUT);
-        let stored = match call(Request::ListRuns).await {
-            Some(Reply::StoredRuns(stored)) => stored,
+        let (stored, incarnation) = match call(Request::ListRuns).await {
+            Some(Reply::StoredRuns(stored, incarnation)) => (stored, incarnation),
             reply => return Err(self.create_error(reply)),
         };
         let own = self
@@ -201,7 +201,7 @@ impl Peer {
                 "the snapshot is outdated",
             )));
         }
-        let request = Request::InstallSnapshot(vote, meta, snapshot);
+        let request = Request::InstallSnapshot(vote, meta, snapshot, incarnation);
         match call(request).await {
             Some(Reply::SnapshotInstalled(received)) => {
                 Ok(SnapshotResponse::new(disown_vote(vote, received)))

@@ -1,7 +1,8 @@
 //! The runs that have ended. Rows are immutable.
 //!
 //! The tables can be ahead of a node's `LogState`, because a restart replays the log from the last
-//! snapshot and because a snapshot's runs arrive before it does.
+//! snapshot and because a snapshot's runs arrive before it does. After a restore, such rows are
+//! from a lost history. The run that gets their id replaces them, but their keys stay.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -69,11 +70,22 @@ impl Store {
         max_count: usize,
         deleted_runs: &RunIdSet,
     ) -> Result<Vec<RunSummary>> {
+        self.filter_summaries(max_count, |id| !deleted_runs.contains(&id))
+    }
+
+    /// Returns the last `max_count` runs that have ended as of `state`, newest first.
+    pub fn list_ended_runs(&self, state: &LogState, max_count: usize) -> Result<Vec<RunSummary>> {
+        self.filter_summaries(max_count, |id| state.has_ended_run(id))
+    }
+
+    fn filter_summaries(
+        &self,
+        max_count: usize,
+        is_selected: impl Fn(RunId) -> bool,
+    ) -> Result<Vec<RunSummary>> {
         let table = self.begin_read()?.open_table(SUMMARIES)?;
-        let rows = (table.iter()?.rev()).filter(|row| {
-            !row.as_ref()
-                .is_ok_and(|(id, _)| deleted_runs.contains(&id.value()))
-        });
+        let rows = (table.iter()?.rev())
+            .filter(|row| !row.as_ref().is_ok_and(|(id, _)| !is_selected(id.value())));
         rows.take(max_count)
             .map(|row| {
                 let (id, row) = row?;
@@ -99,7 +111,9 @@ impl Store {
             ids.insert(id?.value());
         }
         let runs = ids.into_iter().map(|id| self.find_run(state, id));
-        runs.filter_map(Result::transpose).collect()
+        let mut runs: Vec<Run> = runs.filter_map(Result::transpose).collect::<Result<_>>()?;
+        runs.retain(|run| run.submission.key == key);
+        Ok(runs)
     }
 
     /// Applies `commands` to `state`, deduplicates submissions and imports, and stores the runs that end.
@@ -191,6 +205,38 @@ mod tests {
     use fleetcheck_job::RunSpec;
 
     use super::*;
+
+    #[test]
+    fn the_rows_of_a_lost_history_affect_no_command_and_no_listing() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(&directory.path().join("log.redb"), "test").unwrap();
+        let create_submission = |key: &str, model| Submission {
+            key: key.to_owned(),
+            ..Submission::new(RunSpec::new("model.m", model))
+        };
+        let lost_runs = [(1, "first"), (2, "second"), (9, "last")]
+            .map(|(id, key)| Run::new(id, create_submission(key, "lost").into()));
+        store.insert_runs(&lost_runs, Durability::None).unwrap();
+        let create_submit = |key, model| Command::create_submit(create_submission(key, model));
+        let commands = vec![
+            create_submit("ended", "current"),
+            Command::Cancel {
+                run: 1,
+                ending: None,
+            },
+            create_submit("queued", "current"),
+            create_submit("first", "lost"),
+            create_submit("second", "lost"),
+        ];
+        let mut state = LogState::default();
+        let mut responses = Vec::new();
+        for command in commands {
+            responses.extend(store.apply_commands(&mut state, vec![command]).unwrap());
+        }
+        assert_eq!(responses, [1, 1, 2, 3, 4].map(Ok));
+        let listing = store.list_ended_runs(&state, 1).unwrap();
+        assert_eq!(Vec::from_iter(listing.iter().map(|run| run.id)), [1]);
+    }
 
     #[test]
     fn a_replay_ignores_the_rows_that_it_has_not_reached() {

@@ -122,6 +122,7 @@ async fn a_snapshot_replaces_a_shorter_log_of_a_later_term() {
         Vote::new_committed(6.into(), 1),
         meta.clone(),
         Default::default(),
+        member.replica.gate.incarnation,
     );
     let reply = member.service.answer_request(&request, None).await;
     assert!(

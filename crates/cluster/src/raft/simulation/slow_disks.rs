@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use openraft::async_runtime::WatchReceiver;
+
 use fleetcheck_job::RunSpec;
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -55,4 +57,50 @@ fn a_leader_whose_disk_is_much_slower_than_those_of_its_followers_is_replaced() 
     world.advance_time(Duration::from_secs(40));
     world.wait_for_new_runs();
     assert_ne!(world.find_leader(), leader);
+}
+
+#[test]
+fn a_node_that_is_wiped_between_two_chunks_of_a_snapshot_gets_every_run() {
+    let mut world = World::with_nodes(5, VoterPolicy::All);
+    world.wait_for_recovery();
+    for _ in 0..3 {
+        world.observations.borrow_mut().next_model = " ".repeat(1 << 20);
+        world.wait_for_new_runs();
+    }
+    let leader = world.observations.borrow().members[&world.find_leader()].clone();
+    while leader
+        .replica
+        .raft
+        .metrics()
+        .borrow_watched()
+        .purged
+        .is_none()
+    {
+        world.advance_time(Duration::from_secs(1));
+    }
+    world.observations.borrow_mut().are_clients_paused = true;
+    let follower = (leader.replica.node_id + 1) % 5;
+    world.restart_node(follower, None);
+    let has_rows = |world: &World| {
+        (world.observations.borrow().members.get(&follower)).is_some_and(|member| {
+            !member
+                .replica
+                .disk
+                .store
+                .list_checksums()
+                .unwrap()
+                .is_empty()
+        })
+    };
+    while !has_rows(&world) {
+        world.advance_time(Duration::from_millis(10));
+    }
+    // No request is in flight while the leader waits for the rows of the next chunk.
+    world.observations.borrow_mut().stalled_node = Some(leader.replica.node_id);
+    world.advance_time(Duration::from_millis(300));
+    world.restart_node(follower, None);
+    world.advance_time(Duration::from_secs(3));
+    world.observations.borrow_mut().stalled_node = None;
+    world.observations.borrow_mut().are_clients_paused = false;
+    world.wait_for_recovery();
 }

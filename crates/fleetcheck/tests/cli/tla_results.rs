@@ -374,11 +374,16 @@ fn fairness_is_compared_under_the_translator_option_nof() {
     assert_edit_warns(text, "(* --", "(* PlusCal options (nof) --");
 }
 
-/// Known issue: a generated label is accepted before any statement. After this edit, the translator
-/// puts both assignments into one step.
+/// After this edit, the translator adds a label before the loop.
 #[test]
-#[should_panic(expected = "is_stale = true")]
-fn known_issue_an_obsolete_generated_label_gives_a_warning() {
+fn a_missing_generated_label_gives_a_warning() {
+    let text = include_str!("../fixtures/labeling_rules.tla");
+    assert_edit_warns(text, "Inner(0); while", "Inner(0); skip; while");
+}
+
+/// After this edit, the translator puts both assignments into one step.
+#[test]
+fn an_obsolete_generated_label_gives_a_warning() {
     let text = include_str!("../fixtures/generated_labels.tla");
     assert_edit_warns(text, "x := 1 }; y := 1", "x := 1; y := 1 }");
 }

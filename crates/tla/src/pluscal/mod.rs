@@ -3,6 +3,7 @@
 mod algorithm;
 mod declarations;
 mod fairness;
+mod labels;
 mod matcher;
 mod statements;
 mod steps;

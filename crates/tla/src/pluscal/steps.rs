@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use indexmap::IndexMap;
 
 use super::algorithm::{Declaration, Routine};
+use super::labels::find_required_labels;
 use super::matcher::{Comparison, Matcher, require_match};
 use super::statements::{Statement, StatementId, StatementKind};
 use super::term::{Head, Term};
@@ -19,6 +20,7 @@ struct Traversal<'a> {
     /// The values of `pc` whose actions remain to be compared, each with its first statement.
     pending: Vec<(&'a str, StatementId)>,
     visited: HashSet<(&'a str, StatementId)>,
+    required_labels: HashSet<StatementId>,
 }
 
 pub fn compare_steps(matcher: &Matcher) -> Comparison {
@@ -27,6 +29,7 @@ pub fn compare_steps(matcher: &Matcher) -> Comparison {
         matcher,
         pending: Vec::new(),
         visited: HashSet::new(),
+        required_labels: find_required_labels(algorithm),
     };
     let initial_labels = list_initial_labels(matcher);
     let processes = algorithm.routines.iter().filter(|it| !it.is_procedure);
@@ -95,11 +98,16 @@ impl<'a> Traversal<'a> {
         )
     }
 
-    /// Whether the translator may have added `label`.
-    fn is_generated(&self, label: &str) -> bool {
-        label.starts_with("Lbl_")
-            || (self.matcher.options.windows(2))
-                .any(|it| it[0] == "labelRoot" && label.starts_with(it[1]))
+    fn requires_label(&self, position: Position) -> bool {
+        position.is_some_and(|id| self.required_labels.contains(&id))
+    }
+
+    /// Whether the translator may have added `label` at `position`.
+    fn is_generated(&self, label: &str, position: Position) -> bool {
+        self.requires_label(position)
+            && (label.starts_with("Lbl_")
+                || (self.matcher.options.windows(2))
+                    .any(|it| it[0] == "labelRoot" && label.starts_with(it[1])))
     }
 
     /// Compares the value `label` of `pc` with `position`, to which the part at `span` leads.
@@ -110,10 +118,12 @@ impl<'a> Traversal<'a> {
         let statement = &self.matcher.algorithm.statements[id];
         match (&statement.label, &statement.kind) {
             (Some(own), _) => require_match(self.matcher.matches_name(&own.name, label), own.span)?,
-            (None, StatementKind::Goto(name)) if self.matcher.matches_name(name, label) => {
+            (None, StatementKind::Goto(name))
+                if !self.requires_label(position) && self.matcher.matches_name(name, label) =>
+            {
                 return self.compare_goto(label, statement, name);
             }
-            (None, _) => require_match(self.is_generated(label), statement.span)?,
+            (None, _) => require_match(self.is_generated(label, position), statement.span)?,
         }
         if self.visited.insert((label, id)) {
             self.pending.push((label, id));
@@ -131,7 +141,6 @@ impl<'a> Traversal<'a> {
         exit: Option<Position>,
         mut span: Span,
     ) -> Comparison {
-        let mut is_in_loop = false;
         loop {
             if exit == Some(position) {
                 return require_match(conjuncts.is_empty(), span);
@@ -147,13 +156,10 @@ impl<'a> Traversal<'a> {
                 return self.compare_jump(next_label, position, span);
             };
             span = statement.span;
-            if !std::mem::take(&mut is_step_start)
-                && let Some(label) = next_label.filter(|it| self.is_generated(it))
-            {
-                return self.compare_jump(label, position, span);
+            if !std::mem::take(&mut is_step_start) && self.requires_label(position) {
+                return self.compare_jump(next_label.ok_or(span)?, position, span);
             }
             if matches!(statement.kind, StatementKind::Loop) {
-                require_match(!std::mem::replace(&mut is_in_loop, true), span)?;
                 position = statement.blocks[0].first().copied();
                 continue;
             }
@@ -351,7 +357,8 @@ impl<'a> Traversal<'a> {
         let successor = call
             .successor
             .map(|id| &self.matcher.algorithm.statements[id]);
-        successor.is_some_and(|it| matches!(it.kind, StatementKind::Return) && it.label.is_none())
+        successor.is_some_and(|it| matches!(it.kind, StatementKind::Return))
+            && !self.requires_label(call.successor)
     }
 }
 

@@ -129,8 +129,7 @@ fn generated_combinations_of_instances_and_enabled_have_the_values_of_tlc() {
 }
 
 #[test]
-#[should_panic(expected = "got verified")]
-fn known_issue_an_instance_parameter_for_a_constant_must_be_constant() {
+fn an_instance_parameter_for_a_constant_must_be_constant() {
     check_cases("instance_levels.txt");
 }
 

@@ -6,11 +6,11 @@ use std::rc::Rc;
 use super::Resolver;
 use super::modules::{Exports, import_module};
 use super::overrides::separate_overridden_members;
-use super::references::{apply_binding, resolve_argument};
+use super::references::{expand_operator, resolve_argument};
 use super::scope::{Binding, Captures, Scope, Target, Visibility};
 use crate::specification::ModuleInstance;
 use crate::syntax::ast::{Instance, Module, Name};
-use crate::{Builtin, Diagnostic, Expr, ExprKind, Result, Span};
+use crate::{Builtin, DefinitionId, Diagnostic, Expr, ExprKind, Result, Span};
 
 /// The context in which a module and those that it extends are resolved.
 #[derive(Default)]
@@ -22,6 +22,10 @@ pub struct Instantiation<'a> {
     site: Option<(&'a Instance, Scope<'a>)>,
     /// The modules that were resolved in this context, by the span of their name.
     pub modules: HashMap<Span, Rc<Exports<'a>>>,
+    /// The definitions that replace its constants.
+    constants: Vec<DefinitionId>,
+    /// Whether it has a variable, an action or a temporal formula.
+    pub is_nonconstant: bool,
 }
 
 impl<'a> Instantiation<'a> {
@@ -52,14 +56,19 @@ impl<'a> Instantiation<'a> {
                     let message = format!("this instance needs `WITH {} <- ...`", name.text);
                     return Err(Diagnostic::invalid(span, message));
                 };
-                if arity.is_some() {
+                // The definition is used directly, so that an override can name it in the module.
+                if let (Some(_), Target::Definition(id, captures)) = (arity, &binding.target)
+                    && captures.is_empty()
+                {
+                    self.constants.push(*id);
                     return Ok(Some(binding));
                 }
-                apply_binding(resolver, &binding, &HashMap::new(), Vec::new(), span)?
+                expand_operator(resolver, &binding, &HashMap::new(), span)?
             }
         };
         let span = expression.span;
         if arity.is_none() {
+            self.is_nonconstant = true;
             if let ExprKind::Variable(variable) = expression.kind
                 && resolver.specification.variables[variable] == name.text
             {
@@ -83,6 +92,7 @@ impl<'a> Instantiation<'a> {
             ExprKind::Lambda(parameters, body) => resolver.set_body(id, parameters, *body),
             _ => resolver.set_body(id, Vec::new(), expression),
         }
+        self.constants.extend(arity.map(|_| id));
         Ok(Some(binding))
     }
 }
@@ -110,9 +120,12 @@ pub fn resolve_instance<'a>(
         number: Some(instances.len() - 1),
         captures: captures.into(),
         site: Some((instance, site_scope)),
-        modules: HashMap::new(),
+        ..Instantiation::default()
     };
     let exports = import_module(resolver, &mut instantiation, scope, &instance.module)?;
+    if instantiation.is_nonconstant {
+        (resolver.constant_substitutions).extend(instantiation.constants);
+    }
     let mut substituted_names = HashSet::new();
     for (name, _) in &instance.substitutions {
         if !substituted_names.insert(&name.text) {

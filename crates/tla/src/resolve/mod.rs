@@ -1,5 +1,6 @@
 //! Resolves names, and flattens modules and instances into one list of definitions.
 
+mod constant_levels;
 mod expressions;
 mod instance_copies;
 mod instance_uses;
@@ -61,6 +62,8 @@ pub(crate) struct Resolver<'a> {
     copied_node_count: usize,
     /// The locals that a quantifier or another binder gives a value.
     bound_variables: HashSet<LocalId>,
+    /// The definitions that replace a constant of a module that is not constant.
+    constant_substitutions: HashSet<DefinitionId>,
     /// The label of each labelled expression.
     labels: HashMap<Span, String>,
     /// The modules without constants and variables, by the span of their name and the instance whose
@@ -87,12 +90,14 @@ pub(crate) fn resolve_modules(
         mapped_variable_names: IndexSet::new(),
         copied_node_count: 0,
         bound_variables: HashSet::new(),
+        constant_substitutions: HashSet::new(),
         labels: HashMap::new(),
         shared_modules: HashMap::new(),
         module_scopes: HashMap::new(),
     };
     let root_module = &module_set.modules[&module_set.root_name];
     let root = modules::import_file_module(resolver, &mut Instantiation::default(), root_module)?;
+    constant_levels::check_constant_levels(resolver, &root.assumptions)?;
     overrides::apply_overrides(resolver, &root.scope)?;
     let mut formulas = Formulas::new();
     for name in config.list_formula_names() {

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::rc::Rc;
 
 use super::Resolver;
+use super::constant_levels::has_nonconstant_operator;
 use super::expressions::{RecursiveDeclarations, resolve_expression, resolve_operator};
 use super::instances::{Instantiation, resolve_instance};
 use super::scope::{Binding, Scope, Target, Visibility};
@@ -276,6 +277,8 @@ impl<'a> ModuleBuilder<'a, '_> {
             let is_self = |it: &Expr| matches!(it.kind, ExprKind::Call(callee, _) if callee == id);
             self.resolver.specification.definitions[id].is_recursive |=
                 definition.is_function && body.contains_node(&is_self);
+            self.instantiation.is_nonconstant |=
+                !definition.is_local && has_nonconstant_operator(&body);
             self.resolver.set_body(id, parameters, body);
         }
         late_binding.map_or(Ok(()), |it| {

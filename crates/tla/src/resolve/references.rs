@@ -81,6 +81,7 @@ pub fn resolve_reference<'a>(
     let Definition {
         mut parameters,
         body,
+        span: definition_span,
         ..
     } = resolver.specification.definitions[id].clone();
     let mut selection = Some(Selection {
@@ -122,6 +123,7 @@ pub fn resolve_reference<'a>(
     // Only a call enters an instance, so the subexpression becomes one of its definitions.
     let (id, _) = resolver.declare_definition(name, &Captures::default(), &[])?;
     resolver.origins[id].instance = instance;
+    resolver.specification.definitions[id].span = definition_span;
     resolver.set_body(id, parameters, expression);
     Ok(Expr::new(ExprKind::Call(id, call_arguments), span))
 }
@@ -206,7 +208,7 @@ fn create_parameters(resolver: &mut Resolver, binding: &Binding) -> Vec<LocalId>
 }
 
 /// Returns `LAMBDA a, b : Op(a, b)`, or just `Op` if it has no parameters.
-fn expand_operator(
+pub fn expand_operator(
     resolver: &mut Resolver,
     binding: &Binding,
     instance_arguments: &InstanceArguments,

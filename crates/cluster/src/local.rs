@@ -24,6 +24,11 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A stopped command still saves its run if it gets the lock within this time.
 const STOPPED_LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The data directory is read-only, or is no directory.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot write {}", .0.display())]
+pub struct UnwritableLock(PathBuf);
+
 pub struct LocalLog {
     pub path: PathBuf,
     stop: StopFlag,
@@ -96,7 +101,7 @@ impl LocalLog {
         let lock_path = self.path.with_extension("lock");
         let lock = std::fs::create_dir_all(self.path.with_file_name(""))
             .and_then(|()| File::create(&lock_path))
-            .with_context(|| format!("cannot write {}", lock_path.display()))?;
+            .with_context(|| UnwritableLock(lock_path.clone()))?;
         while let Err(error) = lock.try_lock() {
             ensure!(matches!(error, TryLockError::WouldBlock), error);
             ensure!(

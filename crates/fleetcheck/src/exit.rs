@@ -4,6 +4,7 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use fleetcheck_cluster::client::ClientError;
+use fleetcheck_cluster::local::UnwritableLock;
 use fleetcheck_cluster::log::SelectionError;
 use fleetcheck_job::{JobError, Verdict};
 
@@ -85,6 +86,7 @@ pub fn classify_error(error: &anyhow::Error) -> ExitStatus {
         (Some(CommandError::Invalid(_)), _) | (_, Some(JobError::Invalid(_))) => {
             ExitStatus::Invalid
         }
+        _ if error.is::<UnwritableLock>() => ExitStatus::Invalid,
         _ => ExitStatus::Internal,
     }
 }

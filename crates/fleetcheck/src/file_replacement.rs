@@ -18,7 +18,8 @@ pub fn replace_file(
         write(&mut writer).and_then(|()| writer.flush())
     };
     let Some(target) = find_replaceable_target(path) else {
-        return write_content(&File::create(path)?);
+        // A file descriptor may lead to a file that holds other output.
+        return write_content(&File::options().append(true).create(true).open(path)?);
     };
     let mut builder = tempfile::Builder::new();
     builder.prefix(".fleetcheck-");

@@ -78,7 +78,7 @@ impl<'m> Catalogs<'m> {
 }
 
 impl<'m> Catalog<'m> {
-    fn new(kind: &'static str, declarations: &'m [Declaration], notation: Notation) -> Self {
+    pub fn new(kind: &'static str, declarations: &'m [Declaration], notation: Notation) -> Self {
         let mut indexes_by_name = HashMap::<&str, Vec<usize>>::new();
         let mut entries = Vec::new();
         for declaration in declarations {

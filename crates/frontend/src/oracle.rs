@@ -4,7 +4,7 @@ use std::io::Read;
 
 use crate::replay::{self, ReplayOptions, ReplayReport, SearchStep, Target};
 use crate::{
-    Fairness, Interpreter, Property, Schedule, StateFacts, TraceStep, ValidationError,
+    Fairness, Interpreter, Property, Schedule, StateFacts, StopFlag, TraceStep, ValidationError,
     ValidationOptions, ValidationReport, Value, inspection, validate,
 };
 
@@ -37,11 +37,13 @@ pub trait Oracle: Send + Sync {
     ) -> Result<Option<StateFacts>, String>;
 
     /// Decides whether `log` is a behaviour of the model. The interpreter also runs on the global
-    /// pool of `rayon`, whose threads need as large a stack as the caller.
+    /// pool of `rayon`, whose threads need as large a stack as the caller. `stop` is the flag with which this
+    /// oracle was created. Only this call may use it, to cancel speculative evaluations.
     fn validate_log(
         &self,
         log: &mut dyn Read,
         options: &ValidationOptions,
+        stop: &StopFlag,
     ) -> Result<ValidationReport, ValidationError>;
 }
 
@@ -85,7 +87,8 @@ impl<I: Interpreter> Oracle for I {
         &self,
         log: &mut dyn Read,
         options: &ValidationOptions,
+        stop: &StopFlag,
     ) -> Result<ValidationReport, ValidationError> {
-        validate::validate_log(self, log, options)
+        validate::validate_log(self, log, options, stop)
     }
 }

@@ -17,6 +17,9 @@ pub struct Outline {
     pub has_constraints: bool,
     pub start_states: Vec<Declaration>,
     pub rules: Vec<Declaration>,
+    /// The TLA+ actions that have only named disjuncts, and so no step of their own. A log may name
+    /// them. See [`Self::get_action`].
+    pub enclosing_actions: Vec<Declaration>,
     /// Safety properties of states, of start states and of steps.
     pub invariants: Vec<Declaration>,
     pub liveness: Vec<Declaration>,
@@ -27,6 +30,13 @@ pub struct Outline {
     pub liveness_off_reason: Option<String>,
     /// Likely mistakes in the model that do not prevent a check.
     pub warnings: Vec<String>,
+}
+
+impl Outline {
+    /// The indexes of [`Self::enclosing_actions`] follow those of [`Self::rules`].
+    pub fn get_action(&self, index: usize) -> &Declaration {
+        (self.rules.get(index)).unwrap_or_else(|| &self.enclosing_actions[index - self.rules.len()])
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -61,6 +71,8 @@ pub struct Parameter {
     pub domain: Option<Vec<Value>>,
     /// Whether the value names a process. The first such parameter selects the lane of a step.
     pub is_actor: bool,
+    /// Whether an argument may have no value before the step, as `x'`. Its source text then replaces it.
+    pub may_lack_value: bool,
 }
 
 impl Declaration {

@@ -103,8 +103,9 @@ pub fn validate_log(
     log: &mut dyn Read,
     options: &ValidationOptions,
 ) -> Result<Result<ValidationReport, ValidationError>, JobError> {
-    let model = load_valid_model(spec, &StopFlag::default())?;
-    Ok(model.get_oracle().validate_log(log, options))
+    let stop = StopFlag::default();
+    let model = load_valid_model(spec, &stop)?;
+    Ok(model.get_oracle().validate_log(log, options, &stop))
 }
 
 /// Loads the model of `spec`, and refuses one that a check refuses.

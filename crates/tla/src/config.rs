@@ -132,8 +132,8 @@ pub(crate) fn parse_config(text: &str, file: u32, symbols: &mut SymbolTable) -> 
 pub(crate) fn parse_constant(text: &str, file: u32, symbols: &mut SymbolTable) -> Result<Value> {
     let tokens = tokenize_text(text, file)?;
     let cursor = &mut Cursor::new(&tokens);
-    // A suite file spells its Booleans in lower case.
-    if let Ok(value) = text.parse() {
+    // A suite file spells its Booleans in lower case, and a script may capitalize them.
+    if let Ok(value) = text.to_ascii_lowercase().parse() {
         return Ok(Value::Bool(value));
     }
     let value = parse_value(cursor, symbols)?;

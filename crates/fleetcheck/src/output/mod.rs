@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use fleetcheck_job::RunResult;
+use fleetcheck_job::{RunResult, Violation};
 
 use self::text::ScheduleSource;
 use crate::console::{print_stderr, print_value};
@@ -72,16 +72,11 @@ impl OutputArguments {
         Ok(result.verdict.into())
     }
 
-    /// Writes the report, and the schedule and the ITF trace if `result` has them.
+    /// Writes the report, and the schedule and the ITF trace if `result` has them. A failure does not
+    /// prevent the other files.
     pub fn write_files(&self, result: &RunResult) -> Result<()> {
-        if let Some((path, schedule)) = self.schedule_out.as_ref().zip(result.get_schedule()) {
-            write_file(path, schedule)?;
-        }
-        if let Some(path) = &self.report {
-            write_file(path, &report::render_report(result).into_string())?;
-        }
         let violation = (result.violation.as_ref()).filter(|_| result.get_schedule().is_some());
-        if let Some((path, violation)) = self.itf_out.as_ref().zip(violation) {
+        let write_trace = |(path, violation): (&PathBuf, &Violation)| {
             let message = format!(
                 "the result has no trace, so {} was not written",
                 path.display()
@@ -90,8 +85,15 @@ impl OutputArguments {
                 !violation.trace.is_empty(),
                 CommandError::Incomplete(message)
             );
-            stream_file(path, |writer| itf::write_trace(writer, result, violation))?;
-        }
-        Ok(())
+            stream_file(path, |writer| itf::write_trace(writer, result, violation))
+        };
+        let outcomes = [
+            (self.schedule_out.as_ref().zip(result.get_schedule()))
+                .map(|(path, schedule)| write_file(path, schedule)),
+            self.itf_out.as_ref().zip(violation).map(write_trace),
+            (self.report.as_ref())
+                .map(|path| write_file(path, &report::render_report(result).into_string())),
+        ];
+        outcomes.into_iter().flatten().collect()
     }
 }

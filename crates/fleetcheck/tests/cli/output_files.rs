@@ -163,3 +163,37 @@ fn an_output_below_another_is_refused_before_the_run() {
     let output = sandbox.run_command("check model.m --schedule-out out --report out/run.html", 2);
     assert_eq!(output.stdout, "");
 }
+
+#[test]
+fn an_output_to_a_file_descriptor_keeps_what_its_file_holds() {
+    let sandbox = Sandbox::new(COUNTER);
+    sandbox.write_file("ci.log", "earlier\n");
+    let log = std::fs::File::options()
+        .append(true)
+        .open(sandbox.get_path("ci.log"));
+    let mut command =
+        sandbox.create_command("check model.m --const LIMIT=6 --schedule-out /dev/stdout");
+    assert_eq!(
+        command.stdout(log.unwrap()).status().unwrap().code(),
+        Some(1)
+    );
+    let text = sandbox.read_file("ci.log");
+    assert!(text.starts_with("earlier\nViolation"), "{text}");
+    assert_contains(&text, r#""version": 1"#);
+}
+
+#[test]
+fn a_failed_output_does_not_prevent_the_others() {
+    let sandbox = Sandbox::new(COUNTER);
+    let outputs = "--schedule-out /dev/full --itf-out trace.json --report run.html";
+    sandbox.run_command(&format!("check model.m --const LIMIT=6 {outputs}"), 2);
+    for name in ["trace.json", "run.html"] {
+        assert_contains(&sandbox.read_file(name), "counter increments");
+    }
+}
+
+#[test]
+fn a_data_directory_that_cannot_be_written_is_invalid() {
+    let output = Sandbox::new(COUNTER).run_command("runs --data-dir model.m", 2);
+    assert_contains(&output.stderr, "cannot write model.m/runs.lock");
+}

@@ -1,6 +1,6 @@
 //! How `validate` matches sets and paths, and which models it refuses.
 
-use crate::support::{Sandbox, assert_contains};
+use crate::support::{ChildGuard, Sandbox, assert_contains, wait_until};
 
 fn create_sandbox() -> Sandbox {
     let sandbox = Sandbox::new("");
@@ -159,5 +159,91 @@ fn a_start_state_and_a_rule_may_share_a_name() {
             format!("{{\"rule\": \"reset\"}}\n{{\"rule\": \"add\"}}\n{last_line}\n"),
         );
         sandbox.run_command("validate model.m log.ndjson", expected_exit_code);
+    }
+}
+
+#[test]
+fn an_action_may_have_only_named_disjuncts_or_a_primed_argument() {
+    let sandbox = Sandbox::new("");
+    let body = r"VARIABLES x, y
+Init == x = 0 /\ y = 0
+Put(v) == x' \in 0..1 /\ y' = v
+Ack(i) == x' = i /\ y' = y
+Nack(i) == y' = 2 * i /\ x' = x
+Receive(i) == Ack(i) \/ Nack(i)
+Next == Put(x') \/ \E i \in 1..2 : Receive(i)";
+    sandbox.write_module("Main", body);
+    sandbox.write_file("Main.cfg", "INIT Init NEXT Next");
+    for (line, options, expected_exit_code) in [
+        (
+            r#""rule": "Receive", "parameters": {"i": 1}, "state": {"y": 2}"#,
+            "",
+            0,
+        ),
+        (
+            r#""rule": "Receive", "parameters": {"i": 2}, "state": {"y": 2}"#,
+            "",
+            1,
+        ),
+        (r#""rule": "Receive", "state": {"y": 1}"#, "", 1),
+        (r#""rule": "Next", "state": {"y": 1}"#, "", 0),
+        (r#""rule": "Ack", "state": {"y": 4}"#, "", 1),
+        (
+            r#""rule": "Ack", "state": {"y": 4}"#,
+            "--unlogged Receive",
+            0,
+        ),
+        (r#""rule": "Put", "state": {"y": 1}"#, "", 0),
+        (r#""rule": "Put", "state": {"y": 2}"#, "", 1),
+        (r#""rule": "Put", "parameters": {"v": 1}"#, "", 2),
+    ] {
+        sandbox.write_file("log.ndjson", format!("{{{line}}}\n"));
+        sandbox.run_command(
+            &format!("validate Main.tla log.ndjson {options}"),
+            expected_exit_code,
+        );
+    }
+}
+
+#[test]
+fn a_logged_state_after_the_rejected_line_is_not_awaited() {
+    let sandbox = Sandbox::new("");
+    // A step takes 10^12 iterations in the states of the later lines.
+    let body = r"VARIABLES size, turn
+Init == size = 1 /\ turn = 0
+Vote == /\ \A a, b, c, d \in 1..size : a + b + c + d > 0
+        /\ turn' = (turn + 1) % 3 /\ UNCHANGED size";
+    sandbox.write_module("Main", body);
+    sandbox.write_file("Main.cfg", "INIT Init NEXT Vote");
+    for line_number in [6, 70] {
+        let lines = (1..=300).map(|number| {
+            let size = if number < line_number { 1 } else { 1000 };
+            format!(
+                "{}\n",
+                serde_json::json!({"state": {"size": size, "turn": number % 3}})
+            )
+        });
+        sandbox.write_file("log.ndjson", String::from_iter(lines));
+        let mut child = ChildGuard(sandbox.spawn_piped("validate Main.tla log.ndjson --json"));
+        wait_until(|| child.0.try_wait().unwrap().is_some());
+        let report: serde_json::Value =
+            serde_json::from_reader(child.0.stdout.take().unwrap()).unwrap();
+        assert_eq!(report["outcome"], "rejected");
+        assert_eq!(report["line"], line_number);
+    }
+}
+
+#[test]
+fn a_boolean_constant_may_have_any_case() {
+    let sandbox = Sandbox::new("");
+    let body =
+        "CONSTANT Bug VARIABLE x\nInit == x = 0\nNext == x' = x\nInv == Bug # TRUE \\/ x > 0";
+    sandbox.write_module("Main", body);
+    sandbox.write_file("Main.cfg", "INIT Init NEXT Next INVARIANT Inv");
+    for (value, expected_exit_code) in [("TRUE", 1), ("true", 1), ("True", 1), ("False", 0)] {
+        sandbox.run_command(
+            &format!("check Main.tla --const Bug={value}"),
+            expected_exit_code,
+        );
     }
 }

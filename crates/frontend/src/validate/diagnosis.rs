@@ -22,7 +22,7 @@ pub(super) fn list_candidates<'s, I: Interpreter<State: 's>>(
     let mut examine = |source: Option<&I::State>, index: usize, firing: Firing<I::State>| {
         let declaration = match source {
             None => &outline.start_states[index],
-            Some(_) => &outline.rules[index],
+            Some(_) => outline.get_action(index),
         };
         let (mut location, mut conjunct) = (declaration.location.clone(), None);
         let (progress, cause) = match firing.effect {

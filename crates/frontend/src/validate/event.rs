@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use super::keys::Line;
 use super::pattern::{Expectation, split_name};
 use super::tape::{Kind, Pattern, Tape};
-use crate::catalog::Catalogs;
+use crate::catalog::{Catalog, Catalogs};
 use crate::{Firing, Interpreter, Notation, Outline, Selector, Value, format_path};
 
 pub(super) struct Event<'a> {
@@ -47,6 +47,7 @@ struct Action<'a> {
 pub(super) struct Names<'m> {
     outline: &'m Outline,
     catalogs: Catalogs<'m>,
+    enclosing_actions: Catalog<'m>,
     variables: FxHashMap<&'m str, usize>,
     /// The start states and the rules that have a name.
     declarations: FxHashMap<&'m str, [Vec<usize>; 2]>,
@@ -56,7 +57,11 @@ pub(super) struct Names<'m> {
 impl<'m> Names<'m> {
     pub fn new(outline: &'m Outline) -> Self {
         let mut declarations = FxHashMap::<_, [Vec<usize>; 2]>::default();
-        for (kind, list) in [&outline.start_states, &outline.rules].iter().enumerate() {
+        let actions = outline.rules.iter().chain(&outline.enclosing_actions);
+        for (kind, list) in [outline.start_states.iter().collect_vec(), actions.collect()]
+            .iter()
+            .enumerate()
+        {
             for (index, declaration) in list.iter().enumerate() {
                 declarations.entry(&*declaration.name).or_default()[kind].push(index);
             }
@@ -64,6 +69,7 @@ impl<'m> Names<'m> {
         Self {
             outline,
             catalogs: Catalogs::new(outline),
+            enclosing_actions: Catalog::new("action", &outline.enclosing_actions, outline.notation),
             variables: outline
                 .variables
                 .iter()
@@ -177,8 +183,14 @@ impl<'m> Names<'m> {
         declaration: usize,
         parameters: impl Iterator<Item = Pattern<'a>>,
     ) -> Option<Action<'a>> {
-        let catalog = self.catalogs.get_step_catalog(usize::from(!is_start));
-        let keys = catalog.get_parameter_keys(declaration);
+        let (catalog, index) = match declaration.checked_sub(self.outline.rules.len()) {
+            Some(index) if !is_start => (&self.enclosing_actions, index),
+            _ => (
+                self.catalogs.get_step_catalog(usize::from(!is_start)),
+                declaration,
+            ),
+        };
+        let keys = catalog.get_parameter_keys(index);
         let mut action = Action {
             is_start,
             declaration,
@@ -187,7 +199,7 @@ impl<'m> Names<'m> {
         };
         for pattern in parameters {
             let position = keys.iter().position(|key| key == pattern.get_key())?;
-            let domain = catalog.declarations[declaration].parameters[position]
+            let domain = catalog.declarations[index].parameters[position]
                 .domain
                 .iter()
                 .flatten();
@@ -313,6 +325,20 @@ impl<'a> Event<'a> {
             let variable = &outline.variables[field.variable];
             Some(format!(
                 "the variable {variable:?} has no component {name:?}"
+            ))
+        })
+    }
+
+    /// Describes a logged parameter that has no value with which the log could be compared.
+    pub fn find_incomparable_parameter(&self, outline: &Outline) -> Option<String> {
+        (self.actions.iter().filter(|it| !it.is_start)).find_map(|action| {
+            let rule = outline.get_action(action.declaration);
+            let mut parameters = action.parameters.iter().map(|it| &rule.parameters[it.0]);
+            Some(format!(
+                "the parameter {:?} of {:?} has no value before the step, because its argument is primed \
+                 or an operator; log the state instead",
+                parameters.find(|it| it.may_lack_value)?.name,
+                rule.name
             ))
         })
     }

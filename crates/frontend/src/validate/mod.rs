@@ -18,7 +18,7 @@ use std::io::Read;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::{Binding, Interpreter};
+use crate::{Binding, Interpreter, StopFlag};
 use batch::{Batch, create_chunks};
 use event::Names;
 use lines::{LineReader, ParsedLine};
@@ -104,6 +104,7 @@ pub(crate) fn validate_log(
     interpreter: &impl Interpreter,
     log: &mut dyn Read,
     options: &ValidationOptions,
+    stop: &StopFlag,
 ) -> Result<ValidationReport, ValidationError> {
     let names = Names::new(interpreter.get_outline());
     let mut monitor = Monitor::new(interpreter, options, list_unlogged_rules(&names, options)?);
@@ -129,7 +130,7 @@ pub(crate) fn validate_log(
             lines: &lines,
             events: create_chunks(texts.len()),
         };
-        let failure = apply_batch(interpreter, &mut monitor, &mut predictor, &batch).err();
+        let failure = apply_batch(interpreter, &mut monitor, &mut predictor, &batch, stop).err();
         report.max_state_count = monitor.max_state_count;
         let end = failure.as_ref().map_or(texts.len(), |(index, _)| *index);
         for ((line, event), number) in batch
@@ -154,7 +155,8 @@ pub(crate) fn validate_log(
         }
         if let Some((index, candidates)) = failure {
             if let Some((_, Ok(Some(event)))) = batch.list_lines(0..lines.len()).nth(index)
-                && let Some(message) = event.find_unknown_component(interpreter)
+                && let Some(message) = (event.find_unknown_component(interpreter))
+                    .or_else(|| event.find_incomparable_parameter(interpreter.get_outline()))
             {
                 return Err(ValidationError::Line(first_number + index as u64, message));
             }

@@ -1,7 +1,11 @@
 //! Applies the chunks of a batch in parallel, each from a guess of the state before it.
 //!
 //! A chunk's result counts only if the guess proves to be the one possible state, so the outcome is
-//! that of applying the lines in order.
+//! that of applying the lines in order. A guess may be no state of the model, in which an evaluation need
+//! not end, so the first wrong guess cancels the unfinished chunks.
+
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rayon::prelude::*;
 
@@ -10,14 +14,15 @@ use super::batch::Batch;
 use super::event::Event;
 use super::monitor::Monitor;
 use super::prediction::Predictor;
-use crate::Interpreter;
+use crate::{Interpreter, StopFlag};
 
-/// As [`Monitor::apply_events`], for all events of `batch`.
+/// As [`Monitor::apply_events`], for all events of `batch`. `stop` is the flag of `interpreter`.
 pub(super) fn apply_batch<I: Interpreter>(
     interpreter: &I,
     monitor: &mut Monitor<I>,
     predictor: &mut Predictor,
     batch: &Batch,
+    stop: &StopFlag,
 ) -> Result<(), (usize, Vec<Candidate>)> {
     let variable_count = interpreter.get_outline().variables.len();
     let predict_state = |predictor: &Predictor, event: &Event| {
@@ -41,18 +46,44 @@ pub(super) fn apply_batch<I: Interpreter>(
             monitor.apply_events(batch.list_events(chunks))
         });
     }
-    let apply_chunk = |chunk: usize| {
-        let start = match chunk.checked_sub(1) {
-            None => monitor.get_only_state()?.clone(),
-            Some(previous) => {
-                predict_state(predictor, batch.list_events(previous..chunk).last()?.1)?
-            }
-        };
-        let events = batch.list_events(chunk..chunk + 1).map(|(_, event)| event);
-        Some((monitor.apply_from(start.clone(), events)?, start))
+    let guess_start = |chunk: usize| match chunk.checked_sub(1) {
+        None => monitor.get_only_state().cloned(),
+        Some(previous) => predict_state(predictor, batch.list_events(previous..chunk).last()?.1),
     };
-    let outcomes: Vec<_> = chunks.into_par_iter().map(apply_chunk).collect();
-    for (chunk, outcome) in outcomes.into_iter().enumerate() {
+    let starts = Vec::from_iter(chunks.clone().map(|_| OnceLock::new()));
+    let ends = Vec::from_iter(chunks.clone().map(|_| OnceLock::new()));
+    let get_start = |chunk: usize| starts[chunk].get_or_init(|| guess_start(chunk)).as_ref();
+    let get_end = |chunk: usize| {
+        let apply_chunk = || {
+            let start = get_start(chunk).filter(|_| !stop.load(Relaxed))?;
+            let events = batch.list_events(chunk..chunk + 1).map(|(_, event)| event);
+            (monitor.apply_from(start.clone(), events)).filter(|_| !stop.load(Relaxed))
+        };
+        ends[chunk].get_or_init(apply_chunk).as_ref()
+    };
+    rayon::in_place_scope(|scope| {
+        scope.spawn(|_| {
+            chunks
+                .clone()
+                .par_bridge()
+                .for_each(|chunk| _ = get_end(chunk))
+        });
+        // This thread waits only for a chunk whose guess is right.
+        let mut state = monitor.get_only_state();
+        for chunk in chunks.clone() {
+            if state.is_none() || state != get_start(chunk) {
+                break;
+            }
+            state = get_end(chunk).and_then(Monitor::get_only_state);
+            if batch.has_invalid_line(chunk) {
+                break;
+            }
+        }
+        stop.store(true, Relaxed);
+    });
+    stop.store(false, Relaxed);
+    for (chunk, (end, start)) in ends.into_iter().zip(starts).enumerate() {
+        let outcome = (end.into_inner().flatten()).zip(start.into_inner().flatten());
         match outcome {
             Some((end, start)) if monitor.get_only_state() == Some(&start) => {
                 monitor.continue_with(end)

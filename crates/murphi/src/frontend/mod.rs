@@ -156,6 +156,7 @@ fn create_outline(model: &TypedModel, variables: Vec<String>) -> Outline {
         .collect(),
         start_states: describe_rules(&model.start_states),
         rules: describe_rules(&model.rules),
+        enclosing_actions: Vec::new(),
         invariants: model.invariants.iter().map(describe_property).collect(),
         liveness: (model.liveness.iter().chain(premises).map(describe_property)).collect(),
         covers: covers.collect(),
@@ -185,6 +186,7 @@ fn describe_header(model: &TypedModel, header: &Header) -> Declaration {
         // Another parameter without values lifts the limit on this one's.
         let values = values.take(crate::limits::MAX_INSTANCE_COUNT);
         Parameter {
+            may_lack_value: false,
             name: variable.name.clone(),
             domain: Some(values.map(|value| schema.describe_scalar(value)).collect()),
             is_actor: model.types.is_scalarset(variable.type_id),

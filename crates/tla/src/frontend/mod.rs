@@ -26,6 +26,7 @@ pub struct CheckedSpecification {
     pub specification: Specification,
     pub outline: Outline,
     /// Parallel to `outline.rules`.
+    /// By the index of `Outline::get_action`.
     actions: Vec<ActionId>,
     /// What the assumptions have printed, once they are known to hold.
     assumption_lines: OnceLock<IndexSet<String>>,
@@ -61,11 +62,13 @@ impl CheckedSpecification {
         let interpreter = Interpreter::with_stop_flag(&specification, stop.clone());
         let behavior = specification.behavior.as_ref();
         let actions = behavior.map(|it| Interpreter::list_actions(&specification, &it.next));
-        let actions = actions.unwrap_or_default();
+        let enclosing =
+            behavior.map(|it| Interpreter::list_enclosing_actions(&specification, &it.next));
+        let (actions, enclosing) = (actions.unwrap_or_default(), enclosing.unwrap_or_default());
         Ok(Self {
-            outline: outline::create_outline(&specification, &interpreter, &actions),
+            outline: outline::create_outline(&specification, &interpreter, &actions, &enclosing),
             specification,
-            actions,
+            actions: [actions, enclosing].concat(),
             assumption_lines: OnceLock::new(),
             postcondition_lines: OnceLock::new(),
         })

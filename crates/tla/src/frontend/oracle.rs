@@ -209,7 +209,7 @@ impl<'a> TlaOracle<'a> {
                     .err()
             }));
         };
-        let declaration_count = state.map_or(1, |_| self.checked.actions.len());
+        let declaration_count = state.map_or(1, |_| self.checked.outline.rules.len());
         let outcomes =
             (0..declaration_count).flat_map(|it| self.list_outcomes(it, &|_| true, false, state));
         let (successors, failures): (Vec<_>, Vec<_>) =

@@ -9,7 +9,8 @@ use itertools::Itertools;
 
 use super::normalization::join_tokens;
 use crate::{
-    ActionId, Binder, Definition, Expr, ExprKind, Interpreter, Level, LocalId, Span, Specification,
+    ActionId, Binder, Builtin, Definition, Expr, ExprKind, Interpreter, Level, LocalId, Span,
+    Specification,
 };
 
 pub fn get_location(specification: &Specification, span: Span) -> Location {
@@ -75,12 +76,40 @@ fn find_constant_locals(definitions: &[Definition]) -> HashSet<LocalId> {
     locals
 }
 
+/// Returns the parameters of actions that may receive a primed expression or an operator.
+fn find_valueless_locals(definitions: &[Definition]) -> HashSet<LocalId> {
+    let mut locals = HashSet::new();
+    // A caller comes after its callee.
+    let actions = definitions.iter().filter(|it| it.level >= Level::Action);
+    let mut pending = actions.map(|it| &it.body).collect_vec();
+    while let Some(node) = pending.pop() {
+        if let ExprKind::Call(id, arguments) = &node.kind {
+            for (parameter, argument) in definitions[*id].parameters.iter().zip(arguments) {
+                let is_primed = |node: &Expr| match node.kind {
+                    ExprKind::Builtin(Builtin::Prime | Builtin::Unchanged, _) => true,
+                    ExprKind::Call(id, _) => definitions[id].level >= Level::Action,
+                    ExprKind::Local(id, _) => locals.contains(&id),
+                    _ => false,
+                };
+                if matches!(argument.kind, ExprKind::Lambda(..))
+                    || argument.contains_node(&is_primed)
+                {
+                    locals.insert(*parameter);
+                }
+            }
+        }
+        node.visit_children(|child| pending.push(child));
+    }
+    locals
+}
+
 fn declare_rules(
     specification: &Specification,
     next: &Expr,
     actions: &[ActionId],
 ) -> Vec<Declaration> {
     let constant_locals = find_constant_locals(&specification.definitions);
+    let valueless_locals = find_valueless_locals(&specification.definitions);
     let declare_rule = |action: &ActionId| {
         let Some(definition) = action.map(|id| &specification.definitions[id]) else {
             return declare_span(specification, "Next", next.span);
@@ -89,6 +118,7 @@ fn declare_rules(
             name: specification.local_names[*local].clone(),
             domain: None,
             is_actor: constant_locals.contains(local),
+            may_lack_value: valueless_locals.contains(local),
         });
         Declaration {
             parameters: parameters.collect(),
@@ -149,6 +179,7 @@ pub fn create_outline(
     specification: &Specification,
     interpreter: &Interpreter,
     actions: &[ActionId],
+    enclosing_actions: &[ActionId],
 ) -> Outline {
     let constants = specification.constants.iter().filter_map(|&id| {
         let Definition {
@@ -224,6 +255,9 @@ pub fn create_outline(
             && specification.action_constraints.is_empty()),
         start_states: vec![start_state],
         rules,
+        enclosing_actions: (specification.behavior.iter())
+            .flat_map(|it| declare_rules(specification, &it.next, enclosing_actions))
+            .collect(),
         invariants: invariant_names.into_iter().map(declare).collect(),
         liveness: specification
             .temporal_properties

@@ -231,7 +231,14 @@ impl<'a> Interpreter<'a> {
 
     /// Lists the actions of `next` in source order.
     pub fn list_actions(specification: &Specification, next: &Expr) -> Vec<ActionId> {
-        steps::list_actions(specification, next, None)
+        let [actions, _] = steps::list_actions(specification, next, None);
+        actions
+    }
+
+    /// Lists the actions of `next` that have only named disjuncts, which [`Self::list_actions`] omits.
+    pub fn list_enclosing_actions(specification: &Specification, next: &Expr) -> Vec<ActionId> {
+        let [_, actions] = steps::list_actions(specification, next, None);
+        actions
     }
 
     /// Returns the successors of each selected instance of one action of `next`, or its failure.

@@ -5,6 +5,8 @@
 
 use std::slice;
 
+use indexmap::IndexSet;
+
 use super::Interpreter;
 use super::actions::{complete_state, solve_conjuncts, solve_formula};
 use super::binders::{evaluate_bounds, visit_quantifier_bindings};
@@ -51,13 +53,14 @@ fn split_formula<'a>(
     }
 }
 
-/// Lists the actions of `formula` in source order, each once.
+/// Lists the actions of `formula` in source order, each once: those with steps of their own, and those
+/// that only enclose others.
 pub fn list_actions(
     specification: &Specification,
     formula: &Expr,
     action: ActionId,
-) -> Vec<ActionId> {
-    let (mut actions, mut entered) = (indexmap::IndexSet::new(), std::collections::HashSet::new());
+) -> [Vec<ActionId>; 2] {
+    let (mut actions, mut entered) = (IndexSet::new(), IndexSet::new());
     let mut pending = vec![(formula, action)];
     while let Some((formula, action)) = pending.pop() {
         match split_formula(specification, formula, action) {
@@ -71,10 +74,11 @@ pub fn list_actions(
             None => drop(actions.insert(action)),
         }
     }
-    actions.into_iter().collect()
+    entered.retain(|it| !actions.contains(it));
+    [actions, entered].map(Vec::from_iter)
 }
 
-/// Whether `formula`, which belongs to `action`, has a step of `expected`.
+/// Whether `formula`, which belongs to `action`, has a step of `expected` or of its disjuncts.
 fn has_action(
     interpreter: &Interpreter,
     formula: &Expr,
@@ -85,10 +89,11 @@ fn has_action(
     match (split_formula(specification, formula, action), &formula.kind) {
         (None, _) => action == expected,
         (Some((body, callee)), ExprKind::Call(id, _)) => {
-            let list = || list_actions(specification, &body[0], callee);
-            interpreter.actions[*id]
-                .get_or_init(list)
-                .contains(&expected)
+            let list = || list_actions(specification, &body[0], callee).concat();
+            callee == expected
+                || interpreter.actions[*id]
+                    .get_or_init(list)
+                    .contains(&expected)
         }
         (Some((parts, _)), _) => parts
             .iter()

@@ -19,3 +19,22 @@
 | The set-up of `durability-wiped-cluster-never-forms` | One more run passed in 3 s. |
 | A wiped added worker takes a stopped worker's identity with `--node HOST` | By reading, its files equal those of the first worker after a disk replacement. Unchanged. |
 | A failover of 10.9 s, two late workers after a removal, a power loss before a cluster file is written | Not tried. |
+
+## Machine images
+
+Earlier releases ended the leader of restored images when any current node reached it. That let [one late node undo a restore](fixlog-late-node-undoes-restore.md),
+and the fixes of that bug asked for over a third of the nodes unless the cluster had tripled. One node is enough again if the nodes that have followed that
+leader are at most a third of the announcer's members, and their logs share an entry with its log
+(`one_current_node_ends_the_leader_of_images_that_are_a_third_of_the_nodes`, which failed before). The rest of the old promise cannot hold:
+
+- More than a third of images are outside the fault model, and look like a restore by an earlier release.
+- Empty logs with an old cluster file get exactly the inputs of a cluster that the operator forms again after every disk was lost. One late node must
+  not end that (`one_late_node_does_not_end_a_second_formation`).
+
+## Tests and pages that had become weaker
+
+| Item | Outcome |
+|---|---|
+| Removed nodes that answer each other exit within 25 s | A test on simulated time has the bound again. The test on processes has none, because a loaded machine delays their start. |
+| The id of a run that restored images had confirmed | `node_changes` asserts it again, beside the submitter. |
+| The audit's "under the audit's faults" | Removed. The page describes one check, and its promise is unconditional. |

@@ -109,17 +109,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the earlier restore discards it")]
-    fn known_issue_a_generation_of_a_later_restore_is_not_discarded() {
-        let (stored, [earlier, later]) = (Generation::default(), [7, 8].map(RestoreId));
-        let current = stored.create_successor(9, later);
-        assert!(
-            !current.is_discarded_by(&stored, earlier),
-            "the earlier restore discards it"
-        );
-    }
-
-    #[test]
     fn only_a_file_with_every_node_fits_a_generation() {
         let grown = Generation::default().create_successor(12, RestoreId(7));
         assert!(grown.fits_node_count(12) && !grown.fits_node_count(11));

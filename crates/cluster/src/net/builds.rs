@@ -49,7 +49,7 @@ impl BuildCheck {
         Ok(true)
     }
 
-    pub(super) fn record_refusal(&self, peer: &str) -> io::Error {
+    pub(crate) fn record_refusal(&self, peer: &str) -> io::Error {
         (self.refusing_peers).send_if_modified(|peers| peers.insert(peer.to_owned()));
         io::Error::new(
             io::ErrorKind::PermissionDenied,

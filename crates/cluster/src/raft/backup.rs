@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use super::membership::MembershipEdit;
 use super::replica::Replica;
 use crate::generation::RestoreId;
+use crate::log::get_unix_time_ms;
 use crate::store::Store;
 
 pub fn get_marker_path(log_path: &Path) -> PathBuf {
@@ -25,7 +26,7 @@ pub fn has_marker(store: &Store) -> io::Result<bool> {
 
 /// Gives the log a new [`RestoreId`]. Returns whether that is committed.
 async fn commit_restore(replica: &Replica) -> bool {
-    let edit = MembershipEdit::RecordRestore(RestoreId::create_random());
+    let edit = MembershipEdit::RecordRestore(RestoreId::create_random(), get_unix_time_ms());
     let result = replica.raft.change_membership(edit, true).await;
     result
         .inspect(|_| tracing::info!("restored the log from a backup"))

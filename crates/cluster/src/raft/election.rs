@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::election_timer::ElectionTimer;
 use super::membership::Membership;
-use super::messages::{Position, Reply, Request};
+use super::messages::{Announcement, Position, Reply, Request};
 use super::replica::Replica;
 use super::term::Term;
 use super::types::{Entry, LogId, Vote};
@@ -332,7 +332,19 @@ impl Elections {
     }
 
     async fn announce(&self, leader: &Leader) -> Result<()> {
-        let request = Request::Announce(self.replica.node_id, self.replica.get_own_node().clone());
+        let stored = self.replica.get_membership();
+        let node_ids = 0..stored.membership().generation.get_node_count() as NodeId;
+        let request = Request::Announce(Announcement {
+            node_id: self.replica.node_id,
+            node: self.replica.get_own_node().clone(),
+            history: (self.replica.read_summary().await)
+                .unwrap_or_default()
+                .history,
+            restored_at_ms: stored.membership().restored_at_ms,
+            removed_nodes: node_ids
+                .filter(|id| stored.get_node(id).is_none())
+                .collect(),
+        });
         match (self
             .replica
             .call_directly(leader.node_id, &leader.address, request))

@@ -17,8 +17,9 @@ use tokio::task::JoinHandle;
 use tokio::time::{Duration, Instant};
 
 use super::membership_manager::MembershipManager;
-use super::messages::Generations;
+use super::messages::{Announcement, Generations};
 use super::replica::Replica;
+use super::term::Term;
 use crate::config::NodeConfig;
 use crate::{Generation, NodeId};
 
@@ -54,6 +55,8 @@ pub struct GenerationFence {
     conflict_warning: Once,
     /// The proven generation of each node that has announced one that this log lacks, and when.
     announcements: Mutex<BTreeMap<NodeId, (Generation, Instant)>>,
+    /// The last term in which this node led and got such an announcement, and the time of the first.
+    first_announcement: Mutex<Option<(Term, Instant)>>,
 }
 
 impl GenerationFence {
@@ -62,6 +65,7 @@ impl GenerationFence {
             replica,
             conflict_warning: Once::new(),
             announcements: Mutex::default(),
+            first_announcement: Mutex::default(),
         }
     }
 
@@ -91,25 +95,56 @@ impl GenerationFence {
     /// Adopts the generation of `sender`, unless that node may have missed a restore. Not every restore
     /// is recorded, so one node suffices only if this log's nodes can be the old third of its generation.
     /// Otherwise more than a third must announce it.
-    pub fn record_announcement(&self, node_id: NodeId, sender: &Generations) {
+    pub fn record_announcement(
+        &self,
+        announcement: &Announcement,
+        sender: &Generations,
+        membership: &MembershipManager,
+    ) {
+        let restored_at_ms = self.replica.get_membership().membership().restored_at_ms;
         // Only a leader is certain to know of the last restore.
         if !self.replica.is_leader()
             || self.replica.is_backup()
             || self.replica.get_position().has_discarded(&sender.settled)
+                && announcement.restored_at_ms <= restored_at_ms
         {
             return;
         }
         let generation = sender.get_proven();
         let mut announcements = self.announcements.lock();
-        announcements.insert(node_id, (generation.clone(), Instant::now()));
+        announcements.insert(announcement.node_id, (generation.clone(), Instant::now()));
         let holders = announcements.values().filter(|(other, time)| {
             other.includes(&generation) && time.elapsed() < ANNOUNCEMENT_LIFETIME
         });
         let own_count = self.replica.config.nodes.len();
-        let max_old_count = generation.get_node_count().max(own_count) / 3;
-        if own_count <= max_old_count || holders.count() > max_old_count {
+        let node_count = generation.get_node_count().max(own_count);
+        if own_count <= node_count / 3
+            || holders.count() > node_count / 3
+            || self.leads_old_third(announcement, node_count, membership)
+        {
             self.adopt_generation(sender);
         }
+    }
+
+    /// Whether this leader's log is an old copy of the announced one, and the nodes that have followed
+    /// it are at most a third of that log's members. A restore starts all of its nodes instead.
+    fn leads_old_third(
+        &self,
+        announcement: &Announcement,
+        node_count: usize,
+        membership: &MembershipManager,
+    ) -> bool {
+        // A new leader has not reached all of its followers yet.
+        let (term, mut first) = (self.replica.get_term(), self.first_announcement.lock());
+        first.take_if(|(first_term, _)| *first_term != term);
+        let elapsed = first.get_or_insert((term, Instant::now())).1.elapsed();
+        let removed_nodes = &announcement.removed_nodes;
+        let followers = (membership.list_members().into_iter())
+            .filter(|member| member.silence.is_some() && !removed_nodes.contains(&member.node_id));
+        let history = self.replica.disk.history.applied.lock();
+        elapsed >= 2 * self.replica.timing.get_failure_timeout()
+            && history.find_common_length(&announcement.history) > 0
+            && followers.count() <= node_count.saturating_sub(removed_nodes.len()) / 3
     }
 
     /// Keeps the generations of outgoing requests and the cluster file current. Returns once the log

@@ -55,6 +55,9 @@ pub struct Membership {
     pub generation: Generation,
     #[serde(default)]
     pub restore_id: RestoreId,
+    /// The Unix time of that restore, which exceeds that of its backup's last one.
+    #[serde(default)]
+    pub restored_at_ms: u64,
 }
 
 impl Membership {
@@ -76,6 +79,7 @@ impl Membership {
             members,
             generation,
             restore_id: self.restore_id,
+            restored_at_ms: self.restored_at_ms,
         }
     }
 }
@@ -137,7 +141,8 @@ impl RaftMembership for Membership {
 #[derive(Debug)]
 pub enum MembershipEdit {
     ChangeMembers(ChangeMembers<NodeId, NodeConfig>),
-    RecordRestore(RestoreId),
+    /// With the Unix time in milliseconds.
+    RecordRestore(RestoreId, u64),
 }
 
 impl From<ChangeMembers<NodeId, NodeConfig>> for MembershipEdit {
@@ -162,9 +167,10 @@ impl RaftMembershipEdit<Membership> for MembershipEdit {
     ) -> Result<Membership, MembershipError<NodeId, Infallible>> {
         let members = match self {
             Self::ChangeMembers(change) => change.apply(&membership.members, retain)?,
-            Self::RecordRestore(restore_id) => {
+            Self::RecordRestore(restore_id, time_ms) => {
                 return Ok(Membership {
                     restore_id,
+                    restored_at_ms: time_ms.max(membership.restored_at_ms + 1),
                     ..membership.clone()
                 });
             }

@@ -1,12 +1,13 @@
 //! The messages of the log service.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 
-use super::history::{LogContent, LogSummary};
+use super::history::{History, LogContent, LogSummary};
 use super::term::Term;
 use super::types::{Applied, LogId, SnapshotMeta, Types, Vote};
 use crate::config::NodeConfig;
@@ -58,7 +59,7 @@ pub enum Request {
     /// Asks the receiver to start an election, because it has the longest log.
     Campaign,
     /// Asks the leader to replicate to the sender at once, or else to refuse it.
-    Announce(NodeId, NodeConfig),
+    Announce(Announcement),
     /// Asks which ended runs the receiver has, so that a snapshot needs only the others.
     ListRuns,
     /// The log of the leader, after [`Reply::UnverifiedLeader`].
@@ -101,6 +102,18 @@ pub enum Reply {
     Loading,
     Summary(LogSummary),
     ReachableCount(usize),
+}
+
+/// Describes a node that hears no leader, and its log.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Announcement {
+    pub node_id: NodeId,
+    pub node: NodeConfig,
+    pub history: History,
+    /// The time of the last restore in the log, or 0.
+    pub restored_at_ms: u64,
+    /// The ids below the node count of the log's generation that are no members.
+    pub removed_nodes: BTreeSet<NodeId>,
 }
 
 /// A node's answer to a poll.

@@ -19,7 +19,8 @@ use super::history_guard::HistoryGuard;
 use super::import::RunImporter;
 use super::membership_manager::MembershipManager;
 use super::messages::{
-    Admission, CallFrame, MAX_FRAME_BYTES, Message, Reply, ReplyFrame, Request, Target,
+    Admission, Announcement, CallFrame, MAX_FRAME_BYTES, Message, Reply, ReplyFrame, Request,
+    Target,
 };
 use super::reachability::{call_back, count_reachable_nodes};
 use super::replica::Replica;
@@ -150,8 +151,9 @@ impl LogService {
         }
         match request {
             // Only a leader that knows the sender's generation may refuse it.
-            Request::Announce(node_id, _) if own.is_outdated_by(sender) => {
-                self.fence.record_announcement(*node_id, sender);
+            Request::Announce(announcement) if own.is_outdated_by(sender) => {
+                self.fence
+                    .record_announcement(announcement, sender, &self.membership);
                 None
             }
             Request::Announce(..) => self.answer_request(request, None).await,
@@ -278,7 +280,7 @@ impl LogService {
                 self.elections.request_campaign();
                 Reply::Done
             }
-            Request::Announce(node_id, node) => {
+            Request::Announce(Announcement { node_id, node, .. }) => {
                 self.membership.answer_announcement(*node_id, node).await
             }
         })

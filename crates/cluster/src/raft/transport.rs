@@ -38,7 +38,7 @@ pub struct Transport {
     pub router: Router,
     pub issuer: Issuer,
     pub generations: watch::Sender<Generations>,
-    /// The followers whose last answer said that their disk is nearly full.
+    /// The followers whose last answer said that their disk is nearly full, unless a request has failed since.
     pub low_disk_nodes: Mutex<BTreeSet<NodeId>>,
     /// The round-trip time of each follower's last request with entries, unless a request has failed since.
     pub append_times: Mutex<BTreeMap<NodeId, Duration>>,
@@ -230,6 +230,9 @@ impl RaftNetworkV2<Types> for Peer {
             leader_address: self.transport.own_address.clone(),
         };
         let reply = self.replicate(vote, request, timeout).await;
+        if reply.is_none() {
+            self.transport.low_disk_nodes.lock().remove(&self.node_id);
+        }
         if !matches!(reply, Some(Reply::Appended { .. })) {
             self.transport.append_times.lock().remove(&self.node_id);
         } else if let Some(time) = sent_at {

@@ -273,6 +273,7 @@ fn a_client_of_restored_machine_images_never_gets_the_verdict_of_another_run() {
     let output = sandbox.run_command(&format!("wait {handle} --cluster old --json"), 1);
     let result: serde_json::Value = serde_json::from_str(&output.stdout).unwrap();
     assert_eq!(result["submitter"], "image");
+    assert_eq!(result["run_id"], 4);
     // No run has had both the id 3 and the checksum of the verified run 2.
     let verified_handle = grown.history[1].get_handle().to_string();
     let handle = verified_handle.replacen("2-", "3-", 1);

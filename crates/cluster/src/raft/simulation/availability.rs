@@ -326,3 +326,29 @@ fn a_leader_that_accepts_no_connection_hands_over_for_good() {
     assert_ne!(world.find_leader(), first_leader);
     world.assert_stable_term();
 }
+
+#[test]
+fn a_node_that_crashes_with_a_full_disk_does_not_count_as_short_of_space() {
+    let mut world = World::with_nodes(3, VoterPolicy::All);
+    world.wait_for_recovery();
+    let leader = world.observations.borrow().members[&world.find_leader()].clone();
+    let follower = (leader.replica.node_id + 1) % 3;
+    world.crash_node(follower);
+    world.advance_time(Duration::from_millis(200));
+    (leader.replica.transport.low_disk_nodes.lock()).insert(follower);
+    assert_eq!(leader.find_disk_shortage(), Some(vec![follower]));
+    world.advance_time(Duration::from_secs(10));
+    assert_eq!(leader.find_disk_shortage(), None);
+}
+
+/// A single removed node exits 20 s after the first refusal.
+#[test]
+fn removed_nodes_that_answer_each_other_exit_within_25_seconds() {
+    let mut world = World::with_nodes(5, VoterPolicy::All);
+    world.wait_for_recovery();
+    (0..3).for_each(|node| world.kill_node(node));
+    world.observations.borrow_mut().refused_nodes = [3, 4].into();
+    (3..5).for_each(|node| world.restart_node(node, world.copy_log(node)));
+    world.advance_time(Duration::from_secs(25));
+    assert_eq!(world.observations.borrow().refused_nodes, [].into());
+}

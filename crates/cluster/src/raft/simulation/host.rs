@@ -1,7 +1,7 @@
 //! One member on a simulated network, clock and disk queue, and the client that runs beside it.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 use std::rc::Rc;
@@ -16,7 +16,7 @@ use turmoil::net::{TcpListener, TcpStream};
 
 use crate::config::{ClusterConfig, NodeConfig};
 use crate::log::{Command, Submission};
-use crate::net::Stream;
+use crate::net::{BuildCheck, Stream};
 use crate::raft::link::Connector;
 use crate::raft::{Disk, LogMember, OutdatedLog};
 use crate::store::Store;
@@ -88,6 +88,8 @@ pub struct Observations {
     pub has_continuous_polls: bool,
     /// The node that closes every connection that it accepts, so that it can only connect outwards.
     pub unreachable_node: Option<NodeId>,
+    /// The running nodes that one peer refuses as removed when they start.
+    pub refused_nodes: BTreeSet<NodeId>,
     /// The node that the leaders are to remove.
     pub removed_node: Option<NodeId>,
     /// The limit on what the caller of each connection sends.
@@ -124,7 +126,11 @@ pub async fn run_host(
     let network = Arc::new(SimulatedNetwork {
         link_bytes_per_second: observations.borrow().link_bytes_per_second,
     });
-    let member = LogMember::load(node, config, disk, network, Arc::default()).await?;
+    let builds = Arc::<BuildCheck>::default();
+    if observations.borrow().refused_nodes.contains(&node) {
+        builds.record_refusal("peer");
+    }
+    let member = LogMember::load(node, config, disk, network, builds).await?;
     (observations.borrow_mut().members).insert(node, member.clone());
     let (listener, server) = (
         TcpListener::bind(("0.0.0.0", PORT)).await?,
@@ -144,6 +150,11 @@ pub async fn run_host(
         error = run_client(&member, &observations) => error,
     };
     if observations.borrow().removed_node == Some(node) {
+        return Ok(());
+    }
+    if error.to_string().contains("was removed")
+        && observations.borrow_mut().refused_nodes.remove(&node)
+    {
         return Ok(());
     }
     if !error.is::<OutdatedLog>() {

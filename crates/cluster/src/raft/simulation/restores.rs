@@ -381,3 +381,91 @@ fn a_large_entry_causes_a_snapshot_so_that_no_restart_replays_it() {
         assert!(read_snapshot(&member.replica.disk.store).unwrap().is_some());
     }
 }
+
+/// Grows a cluster from 3 nodes to `node_count`, and restarts the first `image_count` nodes with their
+/// logs and cluster file from before. Only `running_nodes` run beside them. With `has_restores`, one
+/// restore precedes the images, and another of the same backup follows them.
+fn check_image_leader_ends(
+    node_count: usize,
+    image_count: NodeId,
+    running_nodes: &[NodeId],
+    has_restores: bool,
+) {
+    let mut world = World::with_nodes(3, VoterPolicy::All);
+    world.wait_for_recovery();
+    world.pause_clients();
+    let (backup, acknowledged) = (
+        world.copy_log(0),
+        world.observations.borrow().acknowledged.clone(),
+    );
+    let restore_backup = |world: &mut World| {
+        if has_restores {
+            std::fs::remove_file(get_marker_path(&world.get_log_path(0))).unwrap();
+            world.observations.borrow_mut().acknowledged = acknowledged.clone();
+            world.restore_backup(0, backup.clone(), Duration::ZERO);
+            world.resume_clients();
+            world.pause_clients();
+        }
+    };
+    restore_backup(&mut world);
+    let (images, file) = (
+        world.copy_logs(),
+        std::fs::read(get_file_path(&world, 0)).unwrap(),
+    );
+    restore_backup(&mut world);
+    world.request_addition(node_count);
+    world.resume_clients();
+    world.pause_clients();
+    wait_for_cluster_files(&mut world, node_count);
+
+    (world.list_nodes().into_iter()).for_each(|node| world.simulation.crash(format_host(node)));
+    world.observations.borrow_mut().members.clear();
+    for (node, image) in (0..image_count).zip(images) {
+        std::fs::write(get_file_path(&world, node), &file).unwrap();
+        world.restart_node(node, image);
+    }
+    world.advance_time(Duration::from_secs(30));
+    let leader = world.find_leader();
+    for &node in running_nodes {
+        world.restart_node(node, world.copy_log(node));
+    }
+    world.advance_time(Duration::from_secs(20));
+    assert!(
+        world.observations.borrow().replaced_nodes.contains(&leader),
+        "the restored images still lead"
+    );
+}
+
+#[test]
+fn one_current_node_ends_the_leader_of_images_that_are_a_third_of_the_nodes() {
+    check_image_leader_ends(6, 2, &[4], false);
+}
+
+#[test]
+fn a_node_of_a_later_restore_ends_the_leader_of_images_from_between_two_restores() {
+    check_image_leader_ends(9, 3, &[4], true);
+}
+
+/// Those two are a third of the later generation, but they have no entry in common with it.
+#[test]
+fn one_late_node_does_not_end_a_second_formation() {
+    let mut world = World::with_nodes(3, VoterPolicy::All);
+    world.wait_for_recovery();
+    let file = std::fs::read(get_file_path(&world, 0)).unwrap();
+    world.request_addition(6);
+    world.wait_for_recovery();
+    world.pause_clients();
+    wait_for_cluster_files(&mut world, 6);
+    (2..6).for_each(|node| world.simulation.crash(format_host(node)));
+    for node in 0..2 {
+        std::fs::write(get_file_path(&world, node), &file).unwrap();
+        world.restart_node(node, None);
+    }
+    world.observations.borrow_mut().acknowledged.clear();
+    world.observations.borrow_mut().are_clients_paused = false;
+    world.wait_for_new_runs();
+    world.restart_node(4, world.copy_log(4));
+    world.advance_time(Duration::from_secs(20));
+    assert_eq!(world.observations.borrow().replaced_nodes, [0; 0]);
+    assert!(world.find_leader() < 2);
+}

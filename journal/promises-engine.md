@@ -8,7 +8,7 @@ An independent, model-run review of the documents numbered these items.
 | Caveat 9: endless faults, a panic, a worker cut off from the leader | Unchanged. A panic is a broken invariant, and must end the run. An eviction only delays it. |
 | Caveat 16: one worker at first, sets cannot spill | Unchanged: limits of resources, which give no wrong verdict. See also [core-spilled-fairness-quadratic](core-spilled-fairness-quadratic.md). |
 | Caveat 17: times vary, an upgrade restarts runs | Unchanged. Another build must not trust the counts of an earlier one. |
-| Contradiction 8: which runs end without a verdict | The audit's page now says that it describes its own faults. |
+| Contradiction 8: which runs end without a verdict | Both pages are right. The audit's row describes a check. The further ends need too little memory or disk, unreadable spill files or a defect, and the audit's workloads meet none of those unless they have `--memory-limit`. |
 | Contradiction 9: a small check never waits | The page now names the exception, without which a run that needs all memory would never finish. |
 
 | Lead | Outcome |

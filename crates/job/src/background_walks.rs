@@ -18,7 +18,7 @@ use fleetcheck_simulation::{
 
 use self::required::RequiredWalks;
 use crate::job::create_job;
-use crate::{Adjustments, Job, JobError, MODEL_STACK_BYTES, RunResult, Violation};
+use crate::{Job, JobError, MODEL_STACK_BYTES, RunResult};
 
 /// A check that ends sooner takes no walks.
 const START_DELAY: Duration = Duration::from_secs(2);
@@ -44,28 +44,14 @@ struct Announcement {
 }
 
 impl Announcement {
-    /// Shrinks and replays the `finding` of walks of `job`, and announces its violation if that
-    /// `is_accepted`. Returns the adjustments of a wider layout if it needs one.
-    fn announce_finding(
-        &self,
-        job: &Job,
-        problem: &Arc<WalkProblem>,
-        (statistics, finding): (WalkStatistics, Finding),
-        is_accepted: impl Fn(&Violation) -> bool,
-    ) -> Result<Option<Adjustments>, JobError> {
-        let convert_result = |result: RunResult| {
-            (result.violation.as_ref().is_some_and(&is_accepted))
-                .then(|| result.into_walk_progress())
-        };
-        let announce = &|result| _ = convert_result(result).map(|it| self.first.set(it));
-        let mut result =
-            job.finish_and_announce_walks(problem, &statistics, Some(finding), Some(announce))?;
-        let adjustments = result.restart.take();
-        if let Some(progress) = convert_result(result) {
-            _ = self.shrunk.set(progress.clone());
-            _ = self.first.set(progress);
-        }
-        Ok(adjustments)
+    fn announce_unshrunk(&self, result: RunResult) {
+        _ = self.first.set(result.into_walk_progress());
+    }
+
+    fn announce_final(&self, result: RunResult) {
+        let progress = result.into_walk_progress();
+        _ = self.shrunk.set(progress.clone());
+        _ = self.first.set(progress);
     }
 }
 
@@ -107,6 +93,7 @@ impl BackgroundWalks {
         let earlier = job.spec.adjustments.announcement.as_deref();
         if let Some(result) = earlier.and_then(|json| serde_json::from_str(json).ok()) {
             walks.adopt_announcement(RunResult::into_walk_progress(result));
+            walks.stop_walks();
         } else if can_take_timed_walks(job) && resources.memory_limit >= MIN_MEMORY_LIMIT {
             let shared = Arc::downgrade(&walks.0);
             // The search does not need the walks, so it also runs if no thread can start.
@@ -154,10 +141,11 @@ impl BackgroundWalks {
         announcement.shrunk.get().or(announcement.first.get())
     }
 
-    /// Keeps the first announcement of any member, and ends the walks unless they have made it.
+    /// Keeps the first announcement of any member, and ends the timed walks unless they have made it.
+    /// Required walks go on, so that a new member 0 arrives at the same shrunk schedule.
     pub fn adopt_announcement(&self, announcement: WalkProgress) {
         if self.0.announcement.first.set(announcement).is_ok() {
-            self.stop_walks();
+            self.stop_timed_walks();
         }
     }
 
@@ -255,10 +243,18 @@ impl Shared {
                     || (job.compiled.find_failure(&finding.counterexample))
                         .is_none_or(|failure| problem.overflows.contains(&failure))
             };
-            let found = self.run_threads(&problem, &is_reported)?;
-            let Some(adjustments) =
-                (self.announcement).announce_finding(&job, &problem, found, |_| true)?
-            else {
+            let (statistics, finding) = self.run_threads(&problem, &is_reported)?;
+            let announce = &|result| self.announcement.announce_unshrunk(result);
+            let result = job.finish_and_announce_walks(
+                &problem,
+                &statistics,
+                Some(finding),
+                Some(announce),
+            )?;
+            let Some(adjustments) = result.restart else {
+                if result.violation.is_some() {
+                    self.announcement.announce_final(result);
+                }
                 return Ok(());
             };
             job = compile(spec.replace_adjustments(adjustments))?;

@@ -180,7 +180,7 @@ impl Job {
     }
 
     /// Replays `path`, which had `length` steps before shrinking, and makes it the verdict of `result`.
-    fn add_violation(
+    pub(crate) fn add_violation(
         &self,
         mut result: RunResult,
         path: &Counterexample,

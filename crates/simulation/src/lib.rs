@@ -28,6 +28,6 @@ mod stepper;
 pub use batch::{Finding, Walker};
 pub use problem::*;
 pub use sequence::WalkSequence;
-pub use shrink::shrink_counterexample;
+pub use shrink::{cut_at_first_failure, shrink_counterexample};
 pub use simulation::Simulation;
 pub use statistics::WalkStatistics;

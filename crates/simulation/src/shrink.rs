@@ -33,13 +33,7 @@ pub fn shrink_counterexample(
     report_shorter: &dyn Fn(&Counterexample),
 ) -> Result<Counterexample, EngineError> {
     let is_native = usize::from(problem.model.get_program().is_some());
-    let mut shrinker = Shrinker {
-        stepper: Stepper::new(problem, context),
-        actions: list_actions(problem.model.get_description()),
-        best: counterexample,
-        report_shorter,
-        remaining_steps: MAX_REPLAYED_STEPS[is_native],
-    };
+    let mut shrinker = Shrinker::new(problem, context, counterexample, report_shorter);
     if shrinker.best.states.len() > 1 {
         let mut walk_steps = MAX_WALKED_STEPS[is_native];
         shrinker.apply_removals();
@@ -55,6 +49,17 @@ pub fn shrink_counterexample(
     shrinker.stepper.check_stop().map(|()| shrinker.best)
 }
 
+/// Returns the prefix of `counterexample` through its first state in which a rule fails, or all of it.
+pub fn cut_at_first_failure(
+    problem: &Arc<WalkProblem>,
+    context: &WalkContext,
+    counterexample: Counterexample,
+) -> Result<Counterexample, EngineError> {
+    let mut shrinker = Shrinker::new(problem, context, counterexample, &|_| {});
+    shrinker.cut_at_first_failure();
+    shrinker.stepper.check_stop().map(|()| shrinker.best)
+}
+
 struct Shrinker<'a> {
     stepper: Stepper,
     /// By rule instance.
@@ -64,7 +69,22 @@ struct Shrinker<'a> {
     remaining_steps: usize,
 }
 
-impl Shrinker<'_> {
+impl<'a> Shrinker<'a> {
+    fn new(
+        problem: &Arc<WalkProblem>,
+        context: &WalkContext,
+        counterexample: Counterexample,
+        report_shorter: &'a dyn Fn(&Counterexample),
+    ) -> Self {
+        Self {
+            stepper: Stepper::new(problem, context),
+            actions: list_actions(problem.model.get_description()),
+            best: counterexample,
+            report_shorter,
+            remaining_steps: MAX_REPLAYED_STEPS[usize::from(problem.model.get_program().is_some())],
+        }
+    }
+
     /// Replaces the best counterexample by `candidate`, if that is shorter and a real violation.
     fn accept_candidate(&mut self, candidate: Option<Counterexample>) -> bool {
         let Some(candidate) = candidate.filter(|it| it.rules.len() < self.best.rules.len()) else {

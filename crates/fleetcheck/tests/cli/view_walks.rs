@@ -107,6 +107,25 @@ fn walks_through_a_growing_history_do_not_prevent_the_verdict() {
     }
 }
 
+#[test]
+fn a_shorter_path_to_an_overflow_does_not_replace_a_hidden_violation() {
+    let sandbox = Sandbox::new("");
+    let body = r"VARIABLES a, b, c, ticks
+Init == a = 0 /\ b = 0 /\ c = 0 /\ ticks = 0
+A == a' = (a + 1) % 25 /\ UNCHANGED <<b, c, ticks>>
+B == b' = (b + 1) % 25 /\ UNCHANGED <<a, c, ticks>>
+C == c' = (c + 1) % 25 /\ UNCHANGED <<a, b, ticks>>
+Tick == ticks' = ticks + 1 /\ UNCHANGED <<a, b, c>>
+Scale == <<a, b, c, ticks>> = <<2, 2, 0, 3>> /\ ticks' = ticks * 1000000000 /\ UNCHANGED <<a, b, c>>
+Next == A \/ B \/ C \/ Tick \/ Scale
+View == <<a, b, c>>
+Inv == ticks < 300";
+    sandbox.write_module("Ticks", body);
+    sandbox.write_file("Ticks.cfg", "INIT Init NEXT Next VIEW View INVARIANT Inv");
+    let output = sandbox.run_command("check Ticks.tla --threads 1 --json", 1);
+    assert_eq!(output.parse_json()["violation"]["property"], "Inv");
+}
+
 /// Writes a specification whose search never ends, and in which walks soon violate `Low` and `Defined`.
 fn create_endless_sandbox(declarations: &str) -> Sandbox {
     let sandbox = Sandbox::new(COUNTER);

@@ -9,12 +9,15 @@ use std::sync::{Arc, Condvar, Mutex, OnceLock};
 use std::time::Duration;
 
 use fleetcheck_frontend::StopFlag;
-use fleetcheck_simulation::{WalkContext, WalkOptions, WalkProblem, WalkSequence};
+use fleetcheck_simulation::{
+    Finding, WalkContext, WalkOptions, WalkProblem, WalkSequence, WalkStatistics,
+    cut_at_first_failure,
+};
 use fleetcheck_tla::INTEGER_OVERFLOW_MESSAGE;
 
 use super::{Announcement, compute_max_depth, create_thread_builder};
 use crate::stop::run_until_stopped;
-use crate::{Job, JobError, Violation};
+use crate::{Job, JobError, RunResult, Violation};
 
 /// A search that finds a violation sooner takes no walks.
 const START_DELAY: Duration = Duration::from_millis(100);
@@ -142,27 +145,58 @@ impl RequiredWalks {
         let context = WalkContext::new(MEMORY_BYTES, 1, self.job.stop.clone());
         let mut sequence = WalkSequence::new(&problem, &context);
         while self.wait_for_quota(sequence.get_cost())? {
-            if let Some(found) = sequence.run_walk().map_err(|_| JobError::Stopped)? {
+            if let Some((statistics, finding)) =
+                sequence.run_walk().map_err(|_| JobError::Stopped)?
+            {
                 drop(sequence);
-                let is_accepted = |violation: &Violation| !is_integer_overflow(violation);
-                return match (self.announcement).announce_finding(
-                    &self.job,
-                    &problem,
-                    found,
-                    is_accepted,
-                ) {
-                    // The interpreter has reached an evaluation limit on the path.
-                    Ok(_) | Err(JobError::Invalid(_)) => Ok(()),
-                    Err(error) => Err(error),
+                let result = self.report_finding(&problem, &context, &statistics, finding);
+                return match self.job.stop.load(Relaxed) {
+                    true => Err(JobError::Stopped),
+                    false => result,
                 };
             }
         }
         Ok(())
     }
+
+    /// Announces the violation of `finding`, if it has one. That is decided before shrinking, which can
+    /// arrive at an overflow or an evaluation limit instead.
+    fn report_finding(
+        &self,
+        problem: &Arc<WalkProblem>,
+        context: &WalkContext,
+        statistics: &WalkStatistics,
+        finding: Finding,
+    ) -> Result<(), JobError> {
+        let (job, path) = (&self.job, &finding.counterexample);
+        let base = job.finish_and_announce_walks(problem, statistics, None, None)?;
+        let confirm = |it| select_violation(job.add_violation(base.clone(), it, path.rules.len()));
+        let prefix =
+            cut_at_first_failure(problem, context, path.clone()).map_err(|_| JobError::Stopped)?;
+        // The interpreter may be unable to pass the failure at the end of `prefix`.
+        let confirm_path = || (prefix != *path).then(|| confirm(path).ok())??;
+        let Some(unshrunk) = confirm(&prefix)?.or_else(confirm_path) else {
+            return Ok(());
+        };
+        self.announcement.announce_unshrunk(unshrunk.clone());
+        let shrunk = job.finish_and_announce_walks(problem, statistics, Some(finding), None);
+        (self.announcement).announce_final(select_violation(shrunk)?.unwrap_or(unshrunk));
+        Ok(())
+    }
 }
 
-/// A counter that a `VIEW` hides may be unbounded. Its overflow is a limit of the checker.
-fn is_integer_overflow(violation: &Violation) -> bool {
-    let mut messages = violation.detail.iter().chain([&violation.property]);
-    messages.any(|message| message.contains(INTEGER_OVERFLOW_MESSAGE))
+/// Returns `result` unless it ends at a limit of the checker. An integer overflow is one, since a counter
+/// that a `VIEW` hides may be unbounded.
+fn select_violation(result: Result<RunResult, JobError>) -> Result<Option<RunResult>, JobError> {
+    let is_overflow = |violation: &Violation| {
+        let mut messages = violation.detail.iter().chain([&violation.property]);
+        messages.any(|message| message.contains(INTEGER_OVERFLOW_MESSAGE))
+    };
+    match result {
+        Ok(result) if result.violation.as_ref().is_some_and(|it| !is_overflow(it)) => {
+            Ok(Some(result))
+        }
+        Ok(_) | Err(JobError::Invalid(_)) => Ok(None),
+        Err(error) => Err(error),
+    }
 }

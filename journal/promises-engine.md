@@ -14,7 +14,7 @@ An independent, model-run review of the documents numbered these items.
 | Lead | Outcome |
 |---|---|
 | Out of memory on workers of 72 MiB, or during a rebalancing | Not reproduced in 10 runs of up to 16.7 million states on three such workers, five of them at once while a worker returned. Neither 495 workers nor the suite at 128 MiB were tried. |
-| A run that fits ends as out of memory | One cause is fixed: [core-threads-exhaust-memory](core-threads-exhaust-memory.md). Another is open: a TLA+ variable with 400,009 values takes 45 MB before the first level. Test: `resource_limits::known_issue_a_variable_with_many_values_fits_little_memory`. |
+| A run that fits ends as out of memory | Two causes are fixed: [core-threads-exhaust-memory](core-threads-exhaust-memory.md) and [a TLA+ variable with many values](tla-many-values-exhaust-memory.md). |
 | A simulation without a walk for 30 s | Not reproduced in 6 runs on that cluster. |
 | Runs on sets unfinished at 30 s on 495 workers | Not tried. |
 | No stop check in the final scan | The flat scan checks after each batch of keys. The growth of a table of 1 GB was not tried. |

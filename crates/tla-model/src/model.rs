@@ -17,6 +17,9 @@ use crate::machine::Machine;
 const DEFAULT_CACHE_BYTES: u64 = 64 << 20;
 /// With less, a thread would spend its time on copying the template.
 const MIN_CACHE_BYTES: u64 = 2 << 20;
+/// In an open layout every state may have a new value. A thread then fills and discards its caches
+/// continually, and its allocator holds about this much even if they have the least size.
+const OPEN_LAYOUT_BYTES: usize = 8 << 20;
 /// The caches are measured after this many calls, or this many evaluated nodes.
 const CALLS_PER_CHECK: u32 = 1 << 6;
 const STEPS_PER_CHECK: u64 = 1 << 18;
@@ -81,7 +84,8 @@ impl Model for TlaModel {
     }
 
     fn count_expander_bytes(&self) -> usize {
-        2 * self.template.count_bytes()
+        let is_open = self.template.runner.evaluator.reader.get_layout().is_open;
+        2 * self.template.count_bytes() + usize::from(is_open) * OPEN_LAYOUT_BYTES
     }
 
     fn list_slow_paths(&self) -> Vec<String> {

@@ -16,6 +16,8 @@ use crate::value::Value;
 const MAX_WALK_LENGTH: usize = 160;
 /// Every thread copies the values of the sample, so walks end when those take this much memory.
 const MAX_SAMPLE_BYTES: usize = 6 << 20;
+/// They also end after this many new states, whose bookkeeping and codes take far more than small values.
+const MAX_SAMPLED_STATE_COUNT: usize = 1 << 15;
 /// The work for one successor besides evaluation, in evaluated nodes.
 const SUCCESSOR_STEP_COUNT: u64 = 16;
 /// Until one fails, invariants are tested only in this many first states, up to this depth, and once
@@ -57,6 +59,7 @@ pub struct Sampler<'a> {
     action_weights: Vec<u64>,
     random: fastrand::Rng,
     byte_limit: usize,
+    state_limit: usize,
     /// The evaluator before the first expansion, unless it is large.
     base: Option<Evaluator>,
 }
@@ -160,6 +163,7 @@ impl<'a> Sampler<'a> {
             deadlock_depth: u32::MAX,
             random: fastrand::Rng::with_seed(0),
             byte_limit: 0,
+            state_limit: 0,
         };
         sampler.roots = (initial_states.iter())
             .filter_map(|&state| sampler.add_state(state, 0))
@@ -173,11 +177,13 @@ impl<'a> Sampler<'a> {
         }
         sampler.byte_limit =
             sampler.evaluator.count_bytes() + (MAX_SAMPLE_BYTES << witnesses.len().min(2));
+        sampler.state_limit =
+            sampler.states.len() + (MAX_SAMPLED_STATE_COUNT << witnesses.len().min(2));
         sampler
     }
 
     pub fn is_full(&self) -> bool {
-        self.evaluator.count_bytes() > self.byte_limit
+        self.evaluator.count_bytes() > self.byte_limit || self.states.len() > self.state_limit
     }
 
     /// Returns an upper bound on the depth of the first violation, which is `u32::MAX` if none is known.

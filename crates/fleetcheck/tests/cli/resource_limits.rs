@@ -118,24 +118,37 @@ fn counts_under_symmetry_have_128_bits() {
     assert_contains(&sandbox.run_command(&command, 3).stdout, "exceeds 2^128");
 }
 
-#[test]
-#[should_panic(expected = "the sample exhausts the memory")]
-fn known_issue_a_variable_with_many_values_fits_little_memory() {
+/// Asserts that the specification with the variable `x` and `definitions` fits each of `limits`.
+fn assert_values_fit(definitions: &str, limits: &[&str]) {
     let sandbox = Sandbox::new("");
-    let module = r"---- MODULE Values ----
-EXTENDS Naturals
-VARIABLE x
-Init == x = 1
-Next == x' \in {(x * 1103 + 12345) % 400009, (x * 7) % 400009}
-====";
+    let module =
+        format!("---- MODULE Values ----\nEXTENDS Naturals\nVARIABLE x\n{definitions}\n====");
     sandbox.write_file("Values.tla", module);
     sandbox.write_file("Values.cfg", "INIT Init NEXT Next");
-    let check = "check Values.tla --threads 1 --memory-limit 48MiB";
-    let output = sandbox.create_command(check).output().unwrap();
-    assert_ne!(
-        output.status.code(),
-        Some(3),
-        "the sample exhausts the memory"
+    for limit in limits {
+        let check = format!("check Values.tla {limit}");
+        let output = sandbox.create_command(&check).output().unwrap();
+        assert_eq!(output.status.code(), Some(0), "no verdict with {limit}");
+    }
+}
+
+#[test]
+fn a_variable_with_many_values_fits_little_memory() {
+    assert_values_fit(
+        r"Init == x = 1  Next == x' \in {(x * 1103 + 12345) % 400009, (x * 7) % 400009}",
+        &[
+            "--threads 1 --memory-limit 48MiB",
+            "--threads 8 --memory-limit 96MiB",
+        ],
+    );
+}
+
+#[test]
+#[should_panic(expected = "no verdict")]
+fn known_issue_many_initial_states_fit_little_memory() {
+    assert_values_fit(
+        r"Init == x \in 1..400000  Next == x' = x",
+        &["--threads 1 --memory-limit 64MiB"],
     );
 }
 

@@ -1,8 +1,8 @@
 # commands-level-renames-start-state
 
 - **Found by:** an independent, model-run test of the commands.
-- **Symptom:** With `TLCGet("level")` in a constraint, the start state of `INIT Start` is named `Init`, so `validate` refuses the rule `Start`.
+- **Symptom:** With `TLCGet("level")` in a constraint, the start state of `INIT Start` was named `Init`, so `validate` refused the rule `Start`.
 - **Cause:** The assignment of the level is conjoined to the initial predicate, which is then no call of a definition.
-- **Failed attempt:** Naming the start state after the second conjunct passed the test. But a schedule from e242e8c has the name `Init`, and its
-  replay became undecided. A fix must migrate such schedules.
-- **Test:** `tla_results::known_issue_the_start_state_keeps_its_name_*`, an expected failure.
+- **Fix:** The start state is named after the other conjunct. It keeps `Init` as an alias, which the schedules and logs for e242e8c use.
+- **Test:** `tla_results::the_start_state_keeps_its_name_*` and `a_schedule_of_an_earlier_version_may_name_the_start_state_init`.
+- **Cost:** None.

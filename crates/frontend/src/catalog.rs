@@ -97,6 +97,11 @@ impl<'m> Catalog<'m> {
         for (entry, declaration) in entries.iter_mut().zip(declarations) {
             entry.is_anonymous |= indexes_by_name[declaration.name.as_str()].len() > 1;
         }
+        for (index, declaration) in declarations.iter().enumerate() {
+            if let Some(alias) = declaration.alias {
+                indexes_by_name.entry(alias).or_insert(vec![index]);
+            }
+        }
         Self {
             kind,
             declarations,

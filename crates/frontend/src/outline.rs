@@ -51,6 +51,8 @@ pub struct Location {
 #[derive(Clone, Debug, Default)]
 pub struct Declaration {
     pub name: String,
+    /// Another name by which a schedule or a log may refer to it.
+    pub alias: Option<&'static str>,
     /// Whether `name` is derived from the position of the declaration.
     pub has_generated_name: bool,
     pub location: Location,

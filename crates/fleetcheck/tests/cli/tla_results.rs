@@ -399,10 +399,8 @@ Next == Step /\ CanStep'";
     crate::support::assert_contains(&output.stderr, "Main.tla:6:");
 }
 
-/// Known issue: the start state is named `Init`, and stored schedules have that name.
 #[test]
-#[should_panic(expected = "Start")]
-fn known_issue_the_start_state_keeps_its_name_with_a_level_constraint() {
+fn the_start_state_keeps_its_name_with_a_level_constraint() {
     let body = r#"VARIABLE x
 Start == x = 0
 Next == x' = 1 - x
@@ -413,6 +411,26 @@ Bound == TLCGet("level") < 4"#;
         sandbox.write_file("log.jsonl", "{\"rule\": \"Start\"}\n");
         sandbox.run_command("validate Main.tla log.jsonl", 0);
     }
+}
+
+#[test]
+fn a_schedule_of_an_earlier_version_may_name_the_start_state_init() {
+    let body = r#"VARIABLE x
+Start == x = 0
+Next == x' = x + 1
+Bound == TLCGet("level") < 4
+Small == x < 1"#;
+    let sandbox = create_sandbox(
+        body,
+        "INIT Start NEXT Next CONSTRAINT Bound INVARIANT Small",
+    );
+    let schedule = r#"{"version": 1, "constants": {}, "violation": {"invariant": {"name": "Small"}},
+        "start_state": {"name": "Init"}, "steps": [{"name": "Next"}]}"#;
+    sandbox.write_file("schedule.json", schedule);
+    let report = sandbox.run_command("replay Main.tla schedule.json --json", 1);
+    assert_eq!(report.parse_json()["outcome"], "reproduced");
+    sandbox.write_file("log.jsonl", "{\"rule\": \"Init\"}\n");
+    sandbox.run_command("validate Main.tla log.jsonl", 0);
 }
 
 #[test]

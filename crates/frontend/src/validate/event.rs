@@ -63,7 +63,9 @@ impl<'m> Names<'m> {
             .enumerate()
         {
             for (index, declaration) in list.iter().enumerate() {
-                declarations.entry(&*declaration.name).or_default()[kind].push(index);
+                for name in std::iter::once(&*declaration.name).chain(declaration.alias) {
+                    declarations.entry(name).or_default()[kind].push(index);
+                }
             }
         }
         Self {

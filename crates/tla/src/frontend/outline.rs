@@ -29,6 +29,25 @@ fn declare_span(specification: &Specification, name: &str, span: Span) -> Declar
     }
 }
 
+/// Names the start state after the definition that `init` calls.
+fn declare_start_state(specification: &Specification, init: &Expr) -> Declaration {
+    let has_level = specification.has_level_variable();
+    let predicate = match &init.kind {
+        // The first conjunct assigns the level.
+        ExprKind::Builtin(Builtin::And, conjuncts) if has_level => &conjuncts[1],
+        _ => init,
+    };
+    let ExprKind::Call(id, _) = predicate.kind else {
+        return declare_span(specification, "Init", init.span);
+    };
+    let Definition { name, span, .. } = &specification.definitions[id];
+    Declaration {
+        // The schedules of version 0.2.0 have that name.
+        alias: (has_level && name != "Init").then_some("Init"),
+        ..declare_span(specification, name, *span)
+    }
+}
+
 /// Declares a formula that the configuration names.
 pub fn declare_property(specification: &Specification, name: &str) -> Declaration {
     let short_name = name.rsplit('!').next();
@@ -227,19 +246,10 @@ pub fn create_outline(
         }
     }
     let (start_state, rules) = match &specification.behavior {
-        Some(behavior) => {
-            let start_state = match behavior.init.kind {
-                ExprKind::Call(id, _) => {
-                    let definition = &specification.definitions[id];
-                    declare_span(specification, &definition.name, definition.span)
-                }
-                _ => declare_span(specification, "Init", behavior.init.span),
-            };
-            (
-                start_state,
-                declare_rules(specification, &behavior.next, actions),
-            )
-        }
+        Some(behavior) => (
+            declare_start_state(specification, &behavior.init),
+            declare_rules(specification, &behavior.next, actions),
+        ),
         None => (
             declare_span(specification, "Init", Span::default()),
             Vec::new(),

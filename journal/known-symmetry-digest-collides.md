@@ -11,6 +11,10 @@
 - **Failed attempt:** Distinguishing all values of every group. On counters, that doubled the CPU time with 120 and with 720 permutations. With
   40,320, no level was finished within 25 s. Each image also has its own table of all codes, which cannot spill. A higher limit would only move the collisions
   to larger groups.
+- **Why no other design was found:** The digest must not depend on `--symmetry` or on the space. Sets can only sum terms that are products
+  over the fields, so without symmetry an exact digest is the sum of such terms over all states. With symmetry it must be the same sum, which is a
+  permanent-like sum over the group for each stored state. A hash of the canonical form is cheap and exact, but differs from the digest of
+  `--symmetry off`, which is how a user tests that a `SYMMETRY` is sound. No verdict or count depends on the digest.
 - **Test:** `tla_results::different_orbits_have_different_digests_with_and_without_symmetry`.
 - **Cost:** One term per image and stored state. With 24 permutations, a check of 4.9 million small states took 71 s of CPU time instead of 51 s, in
   single runs on a busy machine. Digests under `SYMMETRY` differ from those of earlier versions.

@@ -9,7 +9,7 @@ use fleetcheck_frontend::{
 use fleetcheck_model::PropertyKind;
 use fleetcheck_reduction::{Permutation, ScalarsetGroup};
 
-use crate::replay::get_interpreter_limit;
+use crate::replay::{get_confirmation_limit, get_interpreter_limit};
 use crate::sources::{add_sources, split_lines};
 use crate::{Job, JobError, Violation};
 
@@ -177,11 +177,12 @@ impl<'a> Confirmation<'a> {
         let schedule = self
             .create_schedule(counterexample, target)
             .map_err(create_error)?;
+        let state_limit = get_confirmation_limit(self.job.model.get_source());
         let options = ReplayOptions {
             deadlock: DeadlockMode::Off,
             checks_liveness: false,
             state_limit: get_interpreter_limit(self.job.model.get_source()),
-            search_region: &|_| Ok(RegionAnswer::KnownUnreachable),
+            search_region: &|_| Ok(RegionAnswer::KnownUnreachable { state_limit }),
             exclude_violation: &|| Err("the search has found the violation".to_owned()),
         };
         let report = self.oracle.replay_schedule(&schedule, &options);

@@ -22,6 +22,8 @@ use crate::{JobError, RunOptions, RunSpec, get_default_memory_limit};
 const MAX_INTERPRETED_STATES: usize = 10_000;
 /// The fields of all of those states together, which bounds their memory.
 const MAX_INTERPRETED_FIELDS: usize = 1 << 22;
+/// The memory of a stored state besides its fields, in fields.
+const STATE_OVERHEAD_FIELDS: usize = 64;
 
 /// The bounds of the searches that a replay leaves to the engine.
 #[derive(Clone, Debug, Default)]
@@ -119,6 +121,12 @@ fn load_valid_model(spec: &RunSpec, stop: &StopFlag) -> Result<LoadedModel, JobE
         true => JobError::Stopped,
         false => error,
     })
+}
+
+/// Returns the states that the interpreter may store to confirm an unreachable goal. It only counts
+/// those, so their memory is the only bound.
+pub(crate) fn get_confirmation_limit(model: &dyn SourceModel) -> usize {
+    MAX_INTERPRETED_FIELDS / (model.count_fields() + STATE_OVERHEAD_FIELDS)
 }
 
 pub(crate) fn get_interpreter_limit(model: &dyn SourceModel) -> usize {

@@ -130,8 +130,7 @@ fn the_confirmation_of_an_unreachable_goal_fits_the_memory_of_its_search() {
 }
 
 #[test]
-#[should_panic(expected = "cross-checked a sample")]
-fn known_issue_the_interpreter_confirms_a_goal_that_a_large_region_lacks() {
+fn the_interpreter_confirms_a_goal_that_a_large_region_lacks() {
     let sandbox = Sandbox::new(
         "var count: 0 .. 19999; is_done: boolean;
         startstate begin count := 0; is_done := false; end;
@@ -142,4 +141,30 @@ fn known_issue_the_interpreter_confirms_a_goal_that_a_large_region_lacks() {
     let result = sandbox.run_command("check model.m --json", 1).parse_json();
     let detail = result["violation"]["detail"].as_str().unwrap();
     assert_contains(detail, "(20000 explored)");
+}
+
+/// Returns the detail of the violation of a model with 24 bits, which `statement` changes.
+fn describe_stranded_bits(statement: &str) -> String {
+    let sandbox = Sandbox::new(&format!(
+        "var bits: array[0 .. 23] of boolean; phase: 0 .. 2; is_done: boolean;
+        startstate begin clear bits; phase := 0; is_done := false; end;
+        ruleset i: 0 .. 23 do rule begin {statement} end; end;
+        rule begin phase := (phase + 1) % 3; end;
+        liveness is_done;"
+    ));
+    let result = sandbox.run_command("check model.m --json", 1).parse_json();
+    result["violation"]["detail"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn the_interpreter_proves_a_violation_whose_large_region_ends_in_few_states() {
+    let detail = describe_stranded_bits("bits[i] := true;");
+    assert_contains(&detail, "proved that for a later state (3 explored)");
+}
+
+#[test]
+#[should_panic(expected = "cross-checked a sample")]
+fn known_issue_the_interpreter_proves_a_violation_in_a_large_cycle() {
+    let detail = describe_stranded_bits("bits[i] := !bits[i];");
+    assert_contains(&detail, " explored)");
 }

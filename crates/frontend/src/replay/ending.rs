@@ -10,7 +10,7 @@ use super::explanation::{explain_lasso, explain_region};
 use super::goal::Goal;
 use super::lasso::Lasso;
 use super::path::{Path, Step};
-use super::region::explore_region;
+use super::region::{explore_final_region, explore_region};
 use super::walk::{Halt, Walk};
 use super::{RegionAnswer, RegionQuery, ReplayOptions};
 use crate::{Binding, EvaluationError, Form, Interpreter, PropertyKind, Reference, Violation};
@@ -168,24 +168,10 @@ fn find_unreachable_goal<I: Interpreter>(
                 parameters: &finding.violation.parameters,
             })?,
         };
-        let (detail, fired_rules) = match answer {
+        let fired_rules = match &answer {
             RegionAnswer::Reachable => continue,
-            RegionAnswer::Unreachable {
-                state_count,
-                fired_rules,
-            } => (
-                format!(
-                    "no state reachable from the last one satisfies it ({state_count} explored)"
-                ),
-                Some(fired_rules),
-            ),
-            RegionAnswer::KnownUnreachable => (
-                "the search found that no state reachable from the last one satisfies it; the \
-                 interpreter replayed every step and cross-checked a sample of those states, and \
-                 `replay` checks all"
-                    .to_owned(),
-                None,
-            ),
+            RegionAnswer::Unreachable { fired_rules, .. } => Some(fired_rules),
+            RegionAnswer::KnownUnreachable { .. } => None,
         };
         let has_fired = |step: &Step| {
             let texts = step
@@ -193,9 +179,7 @@ fn find_unreachable_goal<I: Interpreter>(
                 .iter()
                 .map(|value| value.format_text(outline.notation));
             let key = (step.declaration, texts.collect());
-            fired_rules
-                .as_ref()
-                .is_some_and(|rules| rules.contains(&key))
+            fired_rules.is_some_and(|rules| rules.contains(&key))
         };
         let violation = &mut finding.violation;
         let mut explanation = explain_region(
@@ -206,8 +190,44 @@ fn find_unreachable_goal<I: Interpreter>(
             has_fired,
         )?;
         explanation.is_exhaustive = fired_rules.is_some();
-        (violation.detail, violation.explanation) = (Some(detail), Some(explanation));
-        return Ok(Some(finding));
+        violation.explanation = Some(explanation);
+        violation.detail = match answer {
+            RegionAnswer::KnownUnreachable { state_limit } => {
+                drop(region);
+                confirm_unreachable_goal(interpreter, state, index, state_limit)?
+            }
+            RegionAnswer::Unreachable { state_count, .. } => Some(describe_region(state_count)),
+            RegionAnswer::Reachable => None,
+        };
+        return Ok(violation.detail.is_some().then_some(finding));
     }
     Ok(None)
+}
+
+fn describe_region(state_count: u128) -> String {
+    format!("no state reachable from the last one satisfies it ({state_count} explored)")
+}
+
+/// Returns how far the interpreter confirms that `state` cannot reach the goal of `property`, or
+/// `None` if it reaches that goal.
+fn confirm_unreachable_goal<I: Interpreter>(
+    interpreter: &I,
+    state: &I::State,
+    property: usize,
+    state_limit: usize,
+) -> Decided<Option<String>> {
+    let region = explore_final_region(interpreter, state, property, state_limit)?;
+    let state_count = region.states.len();
+    let evidence = match region.is_complete {
+        _ if region.unmet_goals.is_empty() => return Ok(None),
+        true if region.states.contains(state) => {
+            return Ok(Some(describe_region(state_count as u128)));
+        }
+        true => format!("proved that for a later state ({state_count} explored)"),
+        false => "cross-checked a sample of those states".to_owned(),
+    };
+    Ok(Some(format!(
+        "the search found that no state reachable from the last one satisfies it; the interpreter \
+         replayed every step and {evidence}, and `replay` checks all"
+    )))
 }

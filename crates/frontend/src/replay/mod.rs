@@ -96,8 +96,10 @@ pub enum RegionAnswer {
         /// The declaration and the parameter values of each rule instance that fires on the way.
         fired_rules: HashSet<(usize, Vec<String>)>,
     },
-    /// An earlier search has shown it.
-    KnownUnreachable,
+    /// An earlier search has shown it. The interpreter may store `state_limit` states to confirm that.
+    KnownUnreachable {
+        state_limit: usize,
+    },
 }
 
 /// Runs `schedule` on a model that may have been edited since the schedule was written.

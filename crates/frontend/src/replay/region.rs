@@ -2,6 +2,7 @@
 
 use indexmap::IndexSet;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxBuildHasher;
 
@@ -11,11 +12,19 @@ use crate::{Effect, EvaluationError, Form, Interpreter};
 /// Ends the exploration of a model that has very many rules. A result must not depend on the clock.
 const MAX_FIRING_COUNT: usize = 2_000_000;
 
+/// The bounds of the walk that precedes [`explore_final_region`].
+const MAX_WALK_LENGTH: usize = 20_000;
+const MAX_WALK_FIRING_COUNT: usize = MAX_FIRING_COUNT / 8;
+
 pub(crate) struct StateSet<I: Interpreter>(IndexSet<I::PackedState, FxBuildHasher>);
 
 impl<I: Interpreter> StateSet<I> {
     pub fn len(&self) -> usize {
         self.0.len()
+    }
+
+    pub fn contains(&self, state: &I::State) -> bool {
+        self.0.contains(&I::pack_state(state))
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = I::State> + Clone {
@@ -66,21 +75,73 @@ pub(crate) fn explore_region<I: Interpreter>(
         };
         let state = I::unpack_state(&region.states.0[frontier.remove(random.random_range(range))]);
         let old_count = region.states.len();
-        for declaration in 0..interpreter.get_outline().rules.len() {
-            for firing in interpreter.fire_declaration(declaration, &[], Some(&state)) {
-                firing_count += 1;
-                match firing.effect {
-                    Effect::Fired(successor) => region.insert_state(interpreter, &successor)?,
-                    Effect::Failed(error) => return Err(describe_failure(&error)),
-                    Effect::Disabled | Effect::Pruned(_) => {}
-                }
-            }
-        }
+        firing_count += visit_successors(interpreter, &state, |successor| {
+            region.insert_state(interpreter, &successor)
+        })?;
         new_count = region.states.len() - old_count;
         frontier.extend(old_count..region.states.len());
     }
     region.is_complete = true;
     Ok(region)
+}
+
+/// Like [`explore_region`], from the end of a seeded random walk from `origin`. A walk tends to end
+/// among states that lead only to each other, which are often few. If they lack the goal of
+/// `property`, that property is violated, however many other states `origin` leads to.
+pub(crate) fn explore_final_region<I: Interpreter>(
+    interpreter: &I,
+    origin: &I::State,
+    property: usize,
+    state_limit: usize,
+) -> Decided<Region<I>> {
+    let mut random = SmallRng::seed_from_u64(0);
+    let (mut state, mut firing_count) = (origin.clone(), 0);
+    for _ in 0..MAX_WALK_LENGTH {
+        if firing_count > MAX_WALK_FIRING_COUNT || is_goal_met(interpreter, property, &state)? {
+            break;
+        }
+        let mut successors = Vec::new();
+        firing_count += visit_successors(interpreter, &state, |successor| {
+            successors.extend((successor != state).then_some(successor));
+            Ok(())
+        })?;
+        match successors.choose(&mut random) {
+            Some(successor) => state.clone_from(successor),
+            None => break,
+        }
+    }
+    explore_region(interpreter, &state, vec![property], state_limit)
+}
+
+/// Returns the number of rule instances that it evaluated.
+fn visit_successors<I: Interpreter>(
+    interpreter: &I,
+    state: &I::State,
+    mut visit: impl FnMut(I::State) -> Decided<()>,
+) -> Decided<usize> {
+    let mut firing_count = 0;
+    for declaration in 0..interpreter.get_outline().rules.len() {
+        for firing in interpreter.fire_declaration(declaration, &[], Some(state)) {
+            firing_count += 1;
+            match firing.effect {
+                Effect::Fired(successor) => visit(successor)?,
+                Effect::Failed(error) => return Err(describe_failure(&error)),
+                Effect::Disabled | Effect::Pruned(_) => {}
+            }
+        }
+    }
+    Ok(firing_count)
+}
+
+fn is_goal_met<I: Interpreter>(
+    interpreter: &I,
+    property: usize,
+    state: &I::State,
+) -> Decided<bool> {
+    let Form::StaysPossible(goal) = interpreter.get_properties()[property].form else {
+        unreachable!("property {property} has no goal");
+    };
+    (interpreter.evaluate_condition(goal, state, state)).map_err(|error| describe_failure(&error))
 }
 
 impl<I: Interpreter> Region<I> {
@@ -90,13 +151,10 @@ impl<I: Interpreter> Region<I> {
         }
         let mut failure = None;
         self.unmet_goals.retain(|&property| {
-            let Form::StaysPossible(goal) = interpreter.get_properties()[property].form else {
-                unreachable!("property {property} has no goal");
-            };
-            let result = interpreter.evaluate_condition(goal, state, state);
+            let result = is_goal_met(interpreter, property, state);
             !result.unwrap_or_else(|error| failure.replace(error).is_some())
         });
-        failure.map_or(Ok(()), |error| Err(describe_failure(&error)))
+        failure.map_or(Ok(()), Err)
     }
 }
 

@@ -14,3 +14,4 @@
 | `runs --json` prints an array | Unchanged, because scripts for released versions read it. It is documented, and `saved_runs` tests it. No release promised an object for `runs`: its help says "Print JSON". |
 | An index outside an array in a log gives 1 | Intended, as for a value outside its range: the system has exceeded the model. `docs/validation.md` says so, and `validated_values::component_that_no_murphi_state_has_is_invalid` tests it. |
 | A suite's deadline passes an expected violation that a `VIEW` hides from the search | The finished check now has that violation too, so the deadline no longer changes the entry's status. |
+| Caveat 15: what the audit does not cover | A limit of one test tool, not of the product. `docs/audit.md` names the tests of each omitted promise. By reading, every write that a node or the local log acknowledges is an immediate commit, and `a_failed_fsync_keeps_the_commits_before_and_after_it` fails if such a commit does not wait for an fsync. |

@@ -156,6 +156,7 @@ impl RunArguments {
             memory_limit: self.resources.node.memory_limit,
             disk_limit: self.resources.disk_limit,
             has_version1_defaults: false,
+            ignores_view: false,
         };
         spec.options.tuning.space = match self.resources.space {
             SpaceArgument::Auto => None,

@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use fleetcheck_engine::{
     DeadlockMode, Engine, MemoryLease, Participant, Problem, Resources, Summary, run_alone,
 };
-use fleetcheck_frontend::{Claim, Outline, Schedule};
+use fleetcheck_frontend::{Claim, Notation, Outline, Schedule};
 
 use crate::stop::POLL_INTERVAL;
 use crate::{
@@ -79,6 +79,9 @@ fn select_check_options(
     let mut options = RunOptions {
         deadlock: Some(DeadlockMode::Off),
         skip_liveness: true,
+        // A TLA+ `VIEW` or `SYMMETRY` may hide the very path of the schedule.
+        ignores_view: true,
+        symmetry: (outline.notation == Notation::Tla).then_some(false),
         ..options.clone()
     };
     match &schedule.violation {

@@ -96,6 +96,9 @@ pub struct RunOptions {
     /// The run comes from a log of version 1, where `liveness` in a model turned the default of `deadlock` off.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_version1_defaults: bool,
+    /// Search without the `VIEW` of the configuration. Only `replay` does, so no log holds it.
+    #[serde(skip)]
+    pub ignores_view: bool,
 }
 
 impl RunOptions {

@@ -526,3 +526,36 @@ fn exchanged_values_are_not_harmless_for_any_claim_without_checksums() {
         }
     }
 }
+
+#[test]
+fn a_view_or_symmetry_does_not_hide_a_moved_step() {
+    let sandbox = Sandbox::new("");
+    let body = r"CONSTANTS First, Second VARIABLES owner, noise
+Init == owner = {} /\ noise = 0
+Skip == owner = {} /\ owner' = {First} /\ noise' = noise
+Take == owner = {} /\ owner' = {Second} /\ noise' = noise
+Retake == FALSE /\ owner' = {Second} /\ noise' = noise
+Write == owner = {} /\ noise = 0 /\ noise' \in 1..3000 /\ owner' = owner
+Next == Skip \/ Take \/ Retake \/ Write
+Inv == Second \notin owner
+View == <<owner = {}, noise>>
+Swaps == Permutations({First, Second})";
+    let config =
+        "CONSTANTS First = a Second = b INIT Init NEXT Next INVARIANT Inv CHECK_DEADLOCK FALSE";
+    sandbox.write_module("Main", body);
+    sandbox.write_file("Main.cfg", config);
+    sandbox.run_command("check Main.tla --schedule-out schedule.json", 1);
+    remove_state_checksums(&sandbox);
+    let fixed = body.replacen("owner' = {Second}", "owner' = {First}", 1);
+    let moved = fixed.replace("FALSE", "owner = {}");
+    for declaration in ["VIEW View", "SYMMETRY Swaps"] {
+        sandbox.write_file("Main.cfg", format!("{config} {declaration}"));
+        for (body, expected_exit_code) in [(&fixed, 0), (&moved, 3)] {
+            sandbox.write_module("Main", body);
+            sandbox.run_command(
+                "replay Main.tla schedule.json --config Main.cfg",
+                expected_exit_code,
+            );
+        }
+    }
+}

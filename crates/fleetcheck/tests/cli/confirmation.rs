@@ -145,7 +145,7 @@ fn the_interpreter_confirms_a_goal_that_a_large_region_lacks() {
 
 /// Returns the detail of the violation of a model with 24 bits, which `statement` changes.
 fn describe_stranded_bits(statement: &str) -> String {
-    let sandbox = Sandbox::new(&format!(
+    let sandbox = Sandbox::new(format!(
         "var bits: array[0 .. 23] of boolean; phase: 0 .. 2; is_done: boolean;
         startstate begin clear bits; phase := 0; is_done := false; end;
         ruleset i: 0 .. 23 do rule begin {statement} end; end;

@@ -285,3 +285,43 @@ fn a_suite_names_the_hidden_violation() {
         "hides a violation",
     );
 }
+
+/// Writes a specification whose hidden violation is slow to shrink.
+fn create_history_sandbox() -> Sandbox {
+    let sandbox = Sandbox::new("");
+    let body = r"INSTANCE FiniteSets
+VARIABLES a, b, c, seen
+Init == a = 0 /\ b = 0 /\ c = 0 /\ seen = {}
+Next == \/ a' = (a + 1) % 26 /\ UNCHANGED <<b, c, seen>>
+        \/ b' = (b + 1) % 26 /\ UNCHANGED <<a, c, seen>>
+        \/ c' = (c + 1) % 26 /\ UNCHANGED <<a, b, seen>>
+        \/ seen' = seen \cup {<<a, b>>} /\ UNCHANGED <<a, b, c>>
+View == <<a, b, c>>
+Inv == Cardinality(seen) < 60";
+    sandbox.write_module("Seen", body);
+    sandbox.write_file("Seen.cfg", "INIT Init NEXT Next VIEW View INVARIANT Inv");
+    sandbox
+}
+
+fn check_history(sandbox: &Sandbox, memory_limit: &str) -> Value {
+    let check = format!("check Seen.tla --threads 1 --json --memory-limit {memory_limit}");
+    sandbox.run_command(&check, 1).parse_json()["violation"]["schedule"].take()
+}
+
+#[test]
+fn the_schedule_of_a_hidden_violation_does_not_depend_on_the_memory_limit() {
+    let sandbox = create_history_sandbox();
+    assert!(check_history(&sandbox, "64MiB") == check_history(&sandbox, "1GiB"));
+}
+
+#[test]
+fn the_schedule_of_a_hidden_violation_survives_the_loss_of_a_worker() {
+    let sandbox = create_history_sandbox();
+    let expected = check_history(&sandbox, "1GiB");
+    let cluster = TestCluster::start(&sandbox, 2);
+    sandbox.set_breakpoint("auditing", 0);
+    let run_id = submit_check(&cluster, "Seen.tla");
+    cluster.kill_node(cluster.workers[0]);
+    sandbox.remove_breakpoint();
+    assert!(cluster.wait_for_result(run_id, 1)["violation"]["schedule"] == expected);
+}

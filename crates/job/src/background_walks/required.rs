@@ -8,10 +8,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex, OnceLock};
 use std::time::Duration;
 
+use fleetcheck_engine::Counterexample;
 use fleetcheck_frontend::StopFlag;
 use fleetcheck_simulation::{
-    Finding, WalkContext, WalkOptions, WalkProblem, WalkSequence, WalkStatistics,
-    cut_at_first_failure,
+    WalkContext, WalkOptions, WalkProblem, WalkSequence, WalkStatistics, cut_at_first_failure,
+    shrink_counterexample,
 };
 use fleetcheck_tla::INTEGER_OVERFLOW_MESSAGE;
 
@@ -21,7 +22,7 @@ use crate::{Job, JobError, RunResult, Violation};
 
 /// A search that finds a violation sooner takes no walks.
 const START_DELAY: Duration = Duration::from_millis(100);
-/// Their cost depends on the size of the caches, so this does not follow the memory limit.
+/// Of the walks and their shrinking. Their cost depends on the size of the caches, so this does not follow the memory limit.
 const MEMORY_BYTES: u64 = 8 << 20;
 const MAX_WALK_WORDS: usize = 1 << 17;
 /// A search of at most this many states has no walks, and so the verdict of TLC.
@@ -149,7 +150,8 @@ impl RequiredWalks {
                 sequence.run_walk().map_err(|_| JobError::Stopped)?
             {
                 drop(sequence);
-                let result = self.report_finding(&problem, &context, &statistics, finding);
+                let result =
+                    self.report_finding(&problem, &context, &statistics, &finding.counterexample);
                 return match self.job.stop.load(Relaxed) {
                     true => Err(JobError::Stopped),
                     false => result,
@@ -159,18 +161,20 @@ impl RequiredWalks {
         Ok(())
     }
 
-    /// Announces the violation of `finding`, if it has one. That is decided before shrinking, which can
+    /// Announces the violation of `path`, if it has one. That is decided before shrinking, which can
     /// arrive at an overflow or an evaluation limit instead.
     fn report_finding(
         &self,
         problem: &Arc<WalkProblem>,
         context: &WalkContext,
         statistics: &WalkStatistics,
-        finding: Finding,
+        path: &Counterexample,
     ) -> Result<(), JobError> {
-        let (job, path) = (&self.job, &finding.counterexample);
+        let job = &self.job;
         let base = job.finish_and_announce_walks(problem, statistics, None, None)?;
-        let confirm = |it| select_violation(job.add_violation(base.clone(), it, path.rules.len()));
+        let confirm = |it: &Counterexample| {
+            select_violation(job.add_violation(base.clone(), it, path.rules.len()))
+        };
         let prefix =
             cut_at_first_failure(problem, context, path.clone()).map_err(|_| JobError::Stopped)?;
         // The interpreter may be unable to pass the failure at the end of `prefix`.
@@ -179,8 +183,9 @@ impl RequiredWalks {
             return Ok(());
         };
         self.announcement.announce_unshrunk(unshrunk.clone());
-        let shrunk = job.finish_and_announce_walks(problem, statistics, Some(finding), None);
-        (self.announcement).announce_final(select_violation(shrunk)?.unwrap_or(unshrunk));
+        let shrunk = shrink_counterexample(problem, context, path.clone(), &|_| {})
+            .map_err(|_| JobError::Stopped)?;
+        (self.announcement).announce_final(confirm(&shrunk)?.unwrap_or(unshrunk));
         Ok(())
     }
 }

@@ -32,6 +32,8 @@ pub async fn compact_log(
     mut states: watch::Receiver<Arc<LogState>>,
 ) -> anyhow::Error {
     let mut deleted_runs = states.borrow().deleted_runs.clone();
+    // The entries of a deleted run hold its model and its result. They stay only while a follower needs them.
+    let mut has_deleted_entries = false;
     loop {
         let state = states.borrow_and_update().clone();
         let entry_count = get_applied_index(raft).saturating_sub(get_snapshot_index(raft));
@@ -39,24 +41,28 @@ pub async fn compact_log(
         let queue_cost = ENTRIES_PER_QUEUED_RUN * state.queue.len() as u64;
         let has_large_entries =
             entry_count > 0 && disk.appended_bytes.load(Ordering::Relaxed) > MAX_REPLAY_BYTES;
-        if !has_deletion && !has_large_entries && entry_count < MIN_ENTRY_COUNT.max(queue_cost) {
+        if has_deletion || has_large_entries || entry_count >= MIN_ENTRY_COUNT.max(queue_cost) {
+            deleted_runs.clone_from(&state.deleted_runs);
+            disk.appended_bytes.store(0, Ordering::Relaxed);
+            _ = raft.trigger().snapshot().await;
+        } else if !has_deleted_entries {
             // Entries that change no run count too.
             _ = tokio::time::timeout(PURGE_DELAY, states.changed()).await;
             continue;
         }
-        deleted_runs.clone_from(&state.deleted_runs);
-        disk.appended_bytes.store(0, Ordering::Relaxed);
-        _ = raft.trigger().snapshot().await;
         sleep(PURGE_DELAY).await;
-        // The entries of a deleted run hold its model and its result.
-        let kept_count = match has_deletion {
-            true => 0,
-            false => count_awaited_entries(raft).clamp(MIN_ENTRY_COUNT, MAX_KEPT_ENTRY_COUNT),
+        has_deleted_entries |= has_deletion;
+        let min_kept_count = if has_deleted_entries {
+            0
+        } else {
+            MIN_ENTRY_COUNT
         };
+        let kept_count = count_awaited_entries(raft).clamp(min_kept_count, MAX_KEPT_ENTRY_COUNT);
         if let Some(index) = get_snapshot_index(raft).checked_sub(kept_count) {
             _ = raft.trigger().purge_log(index).await;
         }
-        if has_deletion {
+        if has_deletion || kept_count == 0 {
+            has_deleted_entries = kept_count > 0;
             sleep(PURGE_DELAY).await;
             _ = disk.run_task(|store| store.shrink_file()).await;
         }

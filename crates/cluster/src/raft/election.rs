@@ -340,7 +340,6 @@ impl Elections {
             history: (self.replica.read_summary().await)
                 .unwrap_or_default()
                 .history,
-            restored_at_ms: stored.membership().restored_at_ms,
             removed_nodes: node_ids
                 .filter(|id| stored.get_node(id).is_none())
                 .collect(),

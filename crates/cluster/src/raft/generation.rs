@@ -101,12 +101,10 @@ impl GenerationFence {
         sender: &Generations,
         membership: &MembershipManager,
     ) {
-        let restored_at_ms = self.replica.get_membership().membership().restored_at_ms;
         // Only a leader is certain to know of the last restore.
         if !self.replica.is_leader()
             || self.replica.is_backup()
-            || self.replica.get_position().has_discarded(&sender.settled)
-                && announcement.restored_at_ms <= restored_at_ms
+            || self.replica.get_position().has_discarded_sender(sender)
         {
             return;
         }

@@ -110,8 +110,6 @@ pub struct Announcement {
     pub node_id: NodeId,
     pub node: NodeConfig,
     pub history: History,
-    /// The time of the last restore in the log, or 0.
-    pub restored_at_ms: u64,
     /// The ids below the node count of the log's generation that are no members.
     pub removed_nodes: BTreeSet<NodeId>,
 }
@@ -150,6 +148,12 @@ impl Position {
     pub fn has_discarded(&self, generation: &Generation) -> bool {
         generation.is_discarded_by(&self.generations.stored, self.restore_id)
     }
+
+    /// The same for the settled generation of `sender`, unless its log is from a later restore.
+    pub fn has_discarded_sender(&self, sender: &Generations) -> bool {
+        self.has_discarded(&sender.settled)
+            && sender.restored_at_ms <= self.generations.restored_at_ms
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -182,6 +186,8 @@ pub struct Generations {
     pub stored: Generation,
     /// A committed generation that every member has stored, except those that were down.
     pub settled: Generation,
+    /// The Unix time of the last restore in the node's log, or 0.
+    pub restored_at_ms: u64,
 }
 
 impl Generations {

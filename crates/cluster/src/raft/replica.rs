@@ -101,8 +101,8 @@ impl Replica {
             router: Router::start(Links::new(network)),
             issuer: Issuer::default(),
             generations: watch::Sender::new(Generations {
-                stored: Generation::default(),
                 settled: config.generation.clone(),
+                ..Generations::default()
             }),
             low_disk_nodes: Mutex::default(),
             append_times: Mutex::default(),
@@ -302,17 +302,19 @@ impl Replica {
     }
 
     pub fn get_generations(&self) -> Generations {
+        let stored = self.get_membership();
         Generations {
-            stored: self.get_membership().membership().generation.clone(),
+            stored: stored.membership().generation.clone(),
             settled: self.transport.generations.borrow().settled.clone(),
+            restored_at_ms: stored.membership().restored_at_ms,
         }
     }
 
     /// Makes outgoing requests carry the generation that the log now has.
     pub fn publish_stored_generation(&self) {
-        let stored = self.get_generations().stored;
+        let own = self.get_generations();
         self.transport.generations.send_if_modified(|current| {
-            current.stored = stored;
+            (current.stored, current.restored_at_ms) = (own.stored, own.restored_at_ms);
             false
         });
     }

@@ -136,7 +136,7 @@ impl LogService {
         let has_proven_quorum = self.guard.has_proven_quorum(message, target.admission);
         if needs_quorum {
             if !own.settled.includes(&sender.settled)
-                && self.replica.get_position().has_discarded(&sender.settled)
+                && self.replica.get_position().has_discarded_sender(sender)
                 && !(leader.is_some() && has_proven_quorum)
             {
                 return leader.map(|_| Reply::NotAdmitted(self.guard.get_challenge()));

@@ -165,19 +165,19 @@ impl Peer {
         Snapshot { meta, snapshot }: Snapshot,
     ) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
         let call = |request| self.replicate(vote, request, SNAPSHOT_CHUNK_TIMEOUT);
+        let mut own = self.read_store(Store::list_checksums).await?;
+        own.retain(|run| snapshot.runs.has_ended_run(run.0));
         let (stored, incarnation) = match call(Request::ListRuns).await {
             Some(Reply::StoredRuns(stored, incarnation)) => (stored, incarnation),
             reply => return Err(self.create_error(reply)),
         };
-        let own = self
-            .read_store(Store::list_checksums)
-            .await?
-            .into_iter()
-            .rev();
-        let mut missing: Vec<_> = own
-            .filter(|run| snapshot.runs.has_ended_run(run.0) && stored.binary_search(run).is_err())
-            .map(|(id, _)| id)
-            .collect();
+        let (mut copied, mut missing) = (BTreeSet::new(), Vec::new());
+        for run in own.into_iter().rev() {
+            match stored.binary_search(&run) {
+                Ok(_) => _ = copied.insert(run.0),
+                Err(_) => missing.push(run.0),
+            }
+        }
         while !missing.is_empty() {
             let read = move |store: &Store| {
                 Ok((
@@ -187,6 +187,7 @@ impl Peer {
             };
             let runs;
             (runs, missing) = self.read_store(read).await?;
+            copied.extend(runs.iter().map(|run| run.id));
             match call(Request::StoreRuns(runs)).await {
                 Some(Reply::Done) => {}
                 reply => return Err(self.create_error(reply)),
@@ -194,9 +195,16 @@ impl Peer {
         }
         // A later snapshot may have removed rows that the entries after this one depend on.
         let current = self.read_store(|store| Ok(read_snapshot(store)?)).await?;
-        if current
-            .is_some_and(|(_, current)| current.runs.deleted_runs != snapshot.runs.deleted_runs)
-        {
+        let deleted_runs = current.unwrap_or_default().1.runs.deleted_runs.clone();
+        let is_missing = |id| snapshot.runs.has_ended_run(id) && !copied.contains(&id);
+        if (deleted_runs.iter()).any(|ids| {
+            snapshot
+                .runs
+                .deleted_runs
+                .gaps(ids)
+                .flatten()
+                .any(is_missing)
+        }) {
             return Err(Unreachable::new(&AnyError::error(
                 "the snapshot is outdated",
             )));

@@ -107,7 +107,9 @@ impl MembershipManager {
             let mut settled_at = elected_at;
             while self.replica.is_leader() {
                 let (members, tenure) = (self.list_members(), elected_at.elapsed());
-                let Generations { stored, settled } = self.replica.get_generations();
+                let Generations {
+                    stored, settled, ..
+                } = self.replica.get_generations();
                 if !settled.includes(&stored) {
                     self.settle_stored_generation(&members, settled_at.elapsed());
                 } else {

@@ -205,7 +205,9 @@ impl MembershipManager {
         let mut generations = self.replica.transport.generations.subscribe();
         while self.replica.is_leader() {
             let is_changed = is_changed();
-            let Generations { stored, settled } = self.replica.get_generations();
+            let Generations {
+                stored, settled, ..
+            } = self.replica.get_generations();
             if is_changed && settled.includes(&stored) {
                 return Ok(stored);
             }

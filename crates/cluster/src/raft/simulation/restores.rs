@@ -6,7 +6,7 @@ use std::time::Duration;
 use fleetcheck_testkit::seeds::check_seeds;
 
 use super::{World, count_voters, format_host};
-use crate::config::{CLUSTER_FILE_NAME, ClusterConfig, VoterPolicy};
+use crate::config::{CLUSTER_FILE_NAME, ClusterConfig, Role, VoterPolicy};
 use crate::raft::backup::get_marker_path;
 use crate::raft::import::list_markers;
 use crate::raft::state_machine::read_snapshot;
@@ -382,16 +382,15 @@ fn a_large_entry_causes_a_snapshot_so_that_no_restart_replays_it() {
     }
 }
 
-/// Grows a cluster from 3 nodes to `node_count`, and restarts the first `image_count` nodes with their
-/// logs and cluster file from before. Only `running_nodes` run beside them. With `has_restores`, one
-/// restore precedes the images, and another of the same backup follows them.
-fn check_image_leader_ends(
+/// Grows `world` to `node_count` nodes, and gives the first `image_count` their cluster file from before.
+/// Returns their logs of that time. With `has_restores`, one restore precedes those logs, and another
+/// of the same backup follows them.
+fn create_images(
+    world: &mut World,
     node_count: usize,
     image_count: NodeId,
-    running_nodes: &[NodeId],
     has_restores: bool,
-) {
-    let mut world = World::with_nodes(3, VoterPolicy::All);
+) -> Vec<Option<Vec<u8>>> {
     world.wait_for_recovery();
     world.pause_clients();
     let (backup, acknowledged) = (
@@ -407,28 +406,35 @@ fn check_image_leader_ends(
             world.pause_clients();
         }
     };
-    restore_backup(&mut world);
-    let (images, file) = (
-        world.copy_logs(),
-        std::fs::read(get_file_path(&world, 0)).unwrap(),
-    );
-    restore_backup(&mut world);
+    restore_backup(world);
+    let images = Vec::from_iter((0..image_count).map(|node| world.copy_log(node)));
+    let file = std::fs::read(get_file_path(world, 0)).unwrap();
+    restore_backup(world);
     world.request_addition(node_count);
     world.resume_clients();
     world.pause_clients();
-    wait_for_cluster_files(&mut world, node_count);
+    wait_for_cluster_files(world, node_count);
+    (0..image_count).for_each(|node| std::fs::write(get_file_path(world, node), &file).unwrap());
+    images
+}
 
+/// The images are a third of the nodes. One other node starts once they have a leader.
+fn check_image_leader_ends(image_count: NodeId, has_restores: bool) {
+    let mut world = World::with_nodes(3, VoterPolicy::All);
+    let images = create_images(
+        &mut world,
+        3 * image_count as usize,
+        image_count,
+        has_restores,
+    );
     (world.list_nodes().into_iter()).for_each(|node| world.simulation.crash(format_host(node)));
     world.observations.borrow_mut().members.clear();
-    for (node, image) in (0..image_count).zip(images) {
-        std::fs::write(get_file_path(&world, node), &file).unwrap();
+    for (node, image) in (0..).zip(images) {
         world.restart_node(node, image);
     }
     world.advance_time(Duration::from_secs(30));
     let leader = world.find_leader();
-    for &node in running_nodes {
-        world.restart_node(node, world.copy_log(node));
-    }
+    world.restart_node(4, world.copy_log(4));
     world.advance_time(Duration::from_secs(20));
     assert!(
         world.observations.borrow().replaced_nodes.contains(&leader),
@@ -437,13 +443,25 @@ fn check_image_leader_ends(
 }
 
 #[test]
+fn a_worker_leads_if_the_only_voter_is_an_image_from_between_two_restores() {
+    let mut world = World::with_nodes(4, VoterPolicy::Coordinators);
+    for node in &mut (world.observations.borrow_mut().config.as_mut().unwrap()).nodes[1..] {
+        node.role = Role::Worker;
+    }
+    let image = create_images(&mut world, 5, 1, true).remove(0);
+    world.restart_node(0, image);
+    world.resume_clients();
+    assert_eq!(world.observations.borrow().replaced_nodes, [0]);
+}
+
+#[test]
 fn one_current_node_ends_the_leader_of_images_that_are_a_third_of_the_nodes() {
-    check_image_leader_ends(6, 2, &[4], false);
+    check_image_leader_ends(2, false);
 }
 
 #[test]
 fn a_node_of_a_later_restore_ends_the_leader_of_images_from_between_two_restores() {
-    check_image_leader_ends(9, 3, &[4], true);
+    check_image_leader_ends(3, true);
 }
 
 /// Those two are a third of the later generation, but they have no entry in common with it.

@@ -104,3 +104,30 @@ fn a_node_that_is_wiped_between_two_chunks_of_a_snapshot_gets_every_run() {
     world.observations.borrow_mut().are_clients_paused = false;
     world.wait_for_recovery();
 }
+
+#[test]
+fn a_snapshot_that_outlasts_several_deletions_catches_a_node_up() {
+    let mut world = World::with_nodes(3, VoterPolicy::All);
+    world.observations.borrow_mut().link_bytes_per_second = Some(20_000);
+    world.wait_for_recovery();
+    // The client times out before it cancels this run, so every snapshot holds it.
+    world.observations.borrow_mut().next_model = " ".repeat(200_000);
+    world.advance_time(Duration::from_secs(5));
+    world.wait_for_recovery();
+    world.run_on_leader(async |leader| {
+        tokio::spawn(async move {
+            loop {
+                let submit = Command::create_submit(Submission::new(RunSpec::new("model.m", "")));
+                let run = leader.propose_command(submit).await.unwrap();
+                let cancel = Command::Cancel { run, ending: None };
+                leader.propose_command(cancel).await.unwrap();
+                sleep(Duration::from_secs(2)).await;
+                let delete = Command::DeleteRuns([run..=run].into());
+                leader.propose_command(delete).await.unwrap();
+            }
+        });
+    });
+    let leader = world.observations.borrow().members[&world.find_leader()].clone();
+    world.restart_node((leader.replica.node_id + 1) % 3, None);
+    world.wait_for_recovery();
+}

@@ -27,6 +27,7 @@ fn create_message(generation: &Generation, leader: Option<Vote>, request: Reques
         sender_generations: Generations {
             stored: generation.clone(),
             settled: generation.clone(),
+            restored_at_ms: 0,
         },
         leader,
         is_large: false,

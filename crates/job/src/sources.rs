@@ -92,8 +92,8 @@ impl RunResult {
             return Ok(());
         }
         let memory_limit = memory_limit.unwrap_or_else(get_default_memory_limit);
-        // A third of the free memory is for the text of the trace. On a node, a trace thus fails before a run does.
-        let trace_limit = memory_limit - memory_limit.saturating_sub(measure_anonymous_bytes()) / 3;
+        // Half of the free memory is for the text of the trace.
+        let trace_limit = memory_limit - memory_limit.saturating_sub(measure_anonymous_bytes()) / 2;
         let stop = StopFlag::default();
         let lease = MemoryPool::new(trace_limit).create_lease(trace_limit, &stop);
         (self.restore_trace_until(spec, &stop)).map_err(|error| match lease.describe_exhaustion() {

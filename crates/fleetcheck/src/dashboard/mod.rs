@@ -24,13 +24,15 @@ use fleetcheck_cluster::client::{Client, ClientError};
 use fleetcheck_cluster::config::ClusterConfig;
 use fleetcheck_cluster::log::RunHandle;
 use fleetcheck_cluster::net::Principal;
+use fleetcheck_engine::measure_anonymous_bytes;
+use fleetcheck_job::get_default_memory_limit;
 use tokio::sync::Semaphore;
 
 use self::monitor::Monitor;
 use crate::console::print_stderr;
 use crate::exit::CommandError;
 use crate::files::read_text_file;
-use crate::output::report::render_report;
+use crate::output::report::write_report;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often the history is sampled, whether or not a browser shows the page.
@@ -170,8 +172,17 @@ fn create_report_response(
     handle: RunHandle,
     memory_limit: Option<u64>,
 ) -> Response {
-    let (status_code, message) = match status.map(|status| status.get_result_within(memory_limit)) {
-        Ok(Ok(result)) => return Html(render_report(&result).into_string()).into_response(),
+    // The runs of this node go on growing, and must have the time to spill.
+    let node_limit = memory_limit.unwrap_or_else(get_default_memory_limit);
+    let used_bytes = measure_anonymous_bytes();
+    let report_limit = used_bytes + (node_limit.saturating_sub(used_bytes) / 2).min(node_limit / 4);
+    let result = status.map(|status| status.get_result_within(Some(report_limit)));
+    let (status_code, message) = match result {
+        Ok(Ok(result)) => {
+            let mut page = Vec::new();
+            write_report(&mut page, &result).expect("writing to a vector succeeds");
+            return Html(page).into_response();
+        }
         Ok(Err(error)) => (
             StatusCode::NOT_FOUND,
             format!("run {handle} failed: {error}"),

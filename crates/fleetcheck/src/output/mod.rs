@@ -92,7 +92,7 @@ impl OutputArguments {
                 .map(|(path, schedule)| write_file(path, schedule)),
             self.itf_out.as_ref().zip(violation).map(write_trace),
             (self.report.as_ref())
-                .map(|path| write_file(path, &report::render_report(result).into_string())),
+                .map(|path| stream_file(path, |writer| report::write_report(writer, result))),
         ];
         outcomes.into_iter().flatten().collect()
     }

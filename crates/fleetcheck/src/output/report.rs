@@ -1,16 +1,18 @@
 //! The self-contained HTML report of a run.
 
+use std::io::{self, Write};
+
 use fleetcheck_job::{RunResult, Verdict};
 use maud::{Markup, html};
 
 use super::facts::list_facts;
 use super::html::{REPORT_ASSETS, render_bar, render_facts, render_levels, render_page};
-use super::schedule_viewer::render_schedule;
+use super::schedule_viewer::{render_schedule, write_steps};
 use super::text::{format_headline, format_printed_text};
 
 use crate::console::HumanCount;
 
-pub fn render_report(result: &RunResult) -> Markup {
+pub fn write_report(writer: &mut dyn Write, result: &RunResult) -> io::Result<()> {
     let headline = format_headline(result);
     let class = match result.verdict {
         Verdict::Verified | Verdict::Witness => "success",
@@ -24,7 +26,7 @@ pub fn render_report(result: &RunResult) -> Markup {
     let body = html! {
         div.first-screen {
             h1 class=(class) { (headline) }
-            @if let Some(violation) = traced { (render_schedule(violation, &result.model_file)) }
+            @if let Some(violation) = traced { (render_schedule(violation)) }
         }
         section #facts { h2 { "Run" } (render_facts(&list_facts(result))) }
         @if let Some(text) = format_printed_text(result) { pre #printed { (text) } }
@@ -32,7 +34,11 @@ pub fn render_report(result: &RunResult) -> Markup {
         @if !result.rule_coverage.is_empty() { (render_coverage(result)) }
     };
     let title = format!("{}: {headline}", result.model_file);
-    render_page(&title, &REPORT_ASSETS, &body)
+    let page = render_page(&title, &REPORT_ASSETS, &body).into_string();
+    match traced {
+        Some(violation) => write_steps(writer, &page, violation, &result.model_file),
+        None => writer.write_all(page.as_bytes()),
+    }
 }
 
 fn render_coverage(result: &RunResult) -> Markup {

@@ -1,8 +1,11 @@
 //! The part of the HTML report that steps through a schedule. `web/report.js` selects the step.
 
+use std::io::{self, Write};
+
 use fleetcheck_job::{TraceStep, Violation};
 use indexmap::IndexSet;
-use maud::{Markup, html};
+use itertools::{Itertools, chain};
+use maud::{Markup, PreEscaped, html};
 
 use super::explanation::{format_explanation, list_causes};
 use super::text::format_violation;
@@ -12,9 +15,36 @@ use super::values::format_bindings;
 /// With more actors than this, lanes would be too narrow, so the timeline is a plain list.
 const MAX_LANE_COUNT: usize = 7;
 
-/// Renders the viewer. `violation.trace` is not empty.
-pub fn render_schedule(violation: &Violation, model_file: &str) -> Markup {
-    let locations: IndexSet<_> = violation.trace.iter().map(get_location).collect();
+/// Stands for each part that has an element per step. Text from a model is escaped, so it has no such comment.
+const PLACEHOLDER: PreEscaped<&str> = PreEscaped("<!--steps-->");
+
+/// Writes `page`, which holds the result of [`render_schedule`], with the steps of `violation`. They
+/// are rendered one by one, since all of them would take more memory than the trace.
+pub fn write_steps(
+    writer: &mut dyn Write,
+    page: &str,
+    violation: &Violation,
+    model_file: &str,
+) -> io::Result<()> {
+    let (head, middle, tail) =
+        (page.split(PLACEHOLDER.0).collect_tuple()).expect("the viewer has two placeholders");
+    let (actors, locations) = (list_actors(violation), list_locations(violation));
+    let indexes = 0..violation.trace.len();
+    let cards = (indexes.clone()).map(|index| render_card(violation, index, &actors).0);
+    let articles = indexes.map(|index| render_article(violation, index, &locations, model_file).0);
+    chain!(
+        [head.to_owned()],
+        cards,
+        [middle.to_owned()],
+        articles,
+        [tail.to_owned()]
+    )
+    .try_for_each(|text| writer.write_all(text.as_bytes()))
+}
+
+/// Renders the viewer for [`write_steps`]. `violation.trace` is not empty.
+pub fn render_schedule(violation: &Violation) -> Markup {
+    let locations = list_locations(violation);
     html! {
         section #schedule aria-label="Schedule" {
             nav {
@@ -28,15 +58,7 @@ pub fn render_schedule(violation: &Violation, model_file: &str) -> Markup {
             }
             (render_timeline(violation))
             aside {
-                @for (index, step) in violation.trace.iter().enumerate() {
-                    article data-source=[locations.get_index_of(&get_location(step))] {
-                        @if index + 1 == violation.trace.len() {
-                            @for cause in list_causes(violation, model_file) { pre.cause { (cause) } }
-                        }
-                        (render_step_detail(violation, index))
-                        @if index + 1 == violation.trace.len() { (render_outcome(violation, model_file)) }
-                    }
-                }
+                (PLACEHOLDER)
                 @for (index, &(file, line)) in locations.iter().enumerate() {
                     @if let Some(source) = violation.get_source(file, line) {
                         pre.source data-source=(index) hidden { (source) }
@@ -48,32 +70,64 @@ pub fn render_schedule(violation: &Violation, model_file: &str) -> Markup {
     }
 }
 
-fn get_location(step: &TraceStep) -> (Option<&str>, u32) {
+/// The file and the line of a step's rule.
+type Location<'a> = (Option<&'a str>, u32);
+
+fn get_location(step: &TraceStep) -> Location<'_> {
     (step.file.as_deref(), step.line)
 }
 
-/// Renders one row per step and one lane per actor. A step starts in its lane and is two wide.
+fn list_locations(violation: &Violation) -> IndexSet<Location<'_>> {
+    violation.trace.iter().map(get_location).collect()
+}
+
+fn list_actors(violation: &Violation) -> IndexSet<&str> {
+    (violation.trace[1..].iter().map(|step| &*step.actor)).collect()
+}
+
+/// Renders one row per step and one lane per actor.
 fn render_timeline(violation: &Violation) -> Markup {
-    let trace = &violation.trace;
-    let actors: IndexSet<&str> = trace[1..].iter().map(|step| &*step.actor).collect();
+    let actors = list_actors(violation);
     let has_lanes = (2..=MAX_LANE_COUNT).contains(&actors.len());
-    let loop_notes = describe_loop(violation);
     html! {
         div #timeline.lanes[has_lanes] style={ "--column-count:" (actors.len() + 1) } {
             header { b { "Step" } @for actor in &actors { b title=(actor) { (actor) } } }
-            @for (index, step) in trace.iter().enumerate() {
-                @let lane = actors.get_index_of(&*step.actor).filter(|_| index > 0);
-                a.step.repeated[violation.loop_start.is_some_and(|start| index > start)] href={ "#step-" (index) } {
-                    b { (index) }
-                    span.card style=[lane.map(|lane| format!("--columns:{}/span 2", lane + 2))] {
-                        (step.rule) " " small { (format_bindings(&step.parameters)) }
-                    }
-                }
-                @for notes in loop_notes.iter().filter(|notes| notes.start_index == index) {
-                    @if let Some(note) = notes.start { div.loop-note { (note) } }
-                }
+            (PLACEHOLDER)
+            @if let Some(notes) = describe_loop(violation) { div.loop-note { (notes.end) } }
+        }
+    }
+}
+
+/// Renders the row of a step in the timeline. It starts in its lane and is two wide.
+fn render_card(violation: &Violation, index: usize, actors: &IndexSet<&str>) -> Markup {
+    let step = &violation.trace[index];
+    let lane = actors.get_index_of(&*step.actor).filter(|_| index > 0);
+    let loop_notes = describe_loop(violation).filter(|notes| notes.start_index == index);
+    html! {
+        a.step.repeated[violation.loop_start.is_some_and(|start| index > start)] href={ "#step-" (index) } {
+            b { (index) }
+            span.card style=[lane.map(|lane| format!("--columns:{}/span 2", lane + 2))] {
+                (step.rule) " " small { (format_bindings(&step.parameters)) }
             }
-            @if let Some(notes) = &loop_notes { div.loop-note { (notes.end) } }
+        }
+        @if let Some(note) = loop_notes.and_then(|notes| notes.start) { div.loop-note { (note) } }
+    }
+}
+
+fn render_article(
+    violation: &Violation,
+    index: usize,
+    locations: &IndexSet<Location>,
+    model_file: &str,
+) -> Markup {
+    let is_last = index + 1 == violation.trace.len();
+    html! {
+        article data-source=[locations.get_index_of(&get_location(&violation.trace[index]))] {
+            @if is_last {
+                @for cause in list_causes(violation, model_file) { pre.cause { (cause) } }
+            }
+            (render_step_detail(violation, index))
+            @if is_last { (render_outcome(violation, model_file)) }
         }
     }
 }

@@ -189,6 +189,16 @@ fn live_page_shows_the_walks_of_a_simulation_and_an_announced_violation() {
 }
 
 #[test]
+fn a_report_leaves_most_of_the_memory_of_its_node_to_the_runs() {
+    let sandbox = Sandbox::new(crate::resource_limits::WIDE_STEPS);
+    let (_launcher, url) = start_cluster(&sandbox, "--workers 1 --memory-limit 768MiB");
+    sandbox.run_command(&format!("check model.m {CLUSTER}"), 1);
+    let (status, report) = fetch_url(&format!("{url}runs/1"), &[]);
+    assert_eq!(status, 200);
+    assert_contains(&report, "the trace cannot be shown: out of memory");
+}
+
+#[test]
 fn token_is_required_on_every_path() {
     const TOKEN: &str = "0123456789+/abcdef==";
     let sandbox = Sandbox::new("");

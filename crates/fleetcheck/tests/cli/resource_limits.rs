@@ -1,5 +1,7 @@
 //! Deep searches, wide states, large frames and large counts fit their limits.
 
+use std::io::{BufRead, BufReader};
+
 use crate::support::{Sandbox, assert_contains};
 
 #[track_caller]
@@ -152,8 +154,8 @@ fn known_issue_many_initial_states_fit_little_memory() {
     );
 }
 
-/// The trace of its violation has 400,000 changes, which take over 200 MB.
-const WIDE_STEPS: &str =
+/// The trace of its violation has 400,000 changes, which take about 150 MB.
+pub const WIDE_STEPS: &str =
     "var x: 0..2000; a: array[0..199] of 0..2000; startstate x := 0; clear a; end;
     rule x < 2000 ==> x := x + 1; for i: 0..199 do a[i] := x end; end; invariant x < 2000;";
 
@@ -182,4 +184,20 @@ fn a_derived_trace_stays_within_the_memory_limit() {
         &sandbox.run_command(&format!("{report} 2GiB"), 0).stdout,
         "2000.",
     );
+}
+
+#[test]
+fn an_html_report_needs_little_more_memory_than_its_trace() {
+    let sandbox = Sandbox::new(WIDE_STEPS);
+    sandbox.run_command("check model.m --threads 1", 1);
+    let mut child = sandbox.spawn_piped("report 1 --report /dev/stdout --memory-limit 1GiB");
+    let mut tags = BufReader::new(child.stdout.take().unwrap()).split(b'<');
+    // The remaining steps do not fit the pipe, so the process is alive.
+    assert!(tags.any(|tag| tag.unwrap().starts_with(b"h3>Step 1990:")));
+    let read_bytes = |label| crate::workers::read_status_bytes(child.id(), label);
+    let peak_bytes = read_bytes("VmHWM:") - read_bytes("RssFile:");
+    assert!(tags.any(|tag| tag.unwrap().starts_with(b"/html>")));
+    drop(tags);
+    assert!(child.wait().unwrap().success());
+    assert!(peak_bytes < 210 << 20, "peak_bytes is {peak_bytes}");
 }

@@ -234,7 +234,7 @@ fn memory_of_an_earlier_run_does_not_count_against_the_next_limit() {
 }
 
 /// Returns the size with `label` in the kernel's status of a process.
-fn read_status_bytes(pid: u32, label: &str) -> u64 {
+pub fn read_status_bytes(pid: u32, label: &str) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let mut words = status.split_whitespace().skip_while(|&word| word != label);
     1024 * words.nth(1).unwrap().parse::<u64>().unwrap()

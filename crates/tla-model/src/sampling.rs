@@ -18,6 +18,8 @@ const MAX_WALK_LENGTH: usize = 160;
 const MAX_SAMPLE_BYTES: usize = 6 << 20;
 /// They also end after this many new states, whose bookkeeping and codes take far more than small values.
 const MAX_SAMPLED_STATE_COUNT: usize = 1 << 15;
+/// That bound applies after this many expansions, so that one state with many successors is not the whole sample.
+const MIN_BOUNDED_EXPANSION_COUNT: usize = 1 << 12;
 /// The work for one successor besides evaluation, in evaluated nodes.
 const SUCCESSOR_STEP_COUNT: u64 = 16;
 /// Until one fails, invariants are tested only in this many first states, up to this depth, and once
@@ -183,7 +185,9 @@ impl<'a> Sampler<'a> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.evaluator.count_bytes() > self.byte_limit || self.states.len() > self.state_limit
+        self.evaluator.count_bytes() > self.byte_limit
+            || self.states.len() > self.state_limit
+                && self.expansion_count >= MIN_BOUNDED_EXPANSION_COUNT
     }
 
     /// Returns an upper bound on the depth of the first violation, which is `u32::MAX` if none is known.

@@ -9,8 +9,6 @@
   A quantifier whose bound writes a variable passes its bounds through variables that are undefined in every state.
   The guard of a `terminal` first tests its operands, indexes and divisors. Rumur takes `&` and `|` for logical operators after
   an operand of a named type, so that gets `+ 0`. The semicolon of a removed `leadsto` may follow a comment.
-- **Not fixed:** A `terminal` that fails within a function or an enclosing alias, or in a quantifier before a value that decides, stays an
-  error in Rumur. That needs a checked copy of each function. Rumur also refuses a chained `? :` in a type or a local constant, and aborts
-  on `ruleset i := a to b`.
-- **Test:** `result_details::exported_*`, `rumur::rumur_agrees_on_exported_models`, and `known_issue_exported_*` as an expected failure.
+- **Follow-up:** [client-export-fails-in-rumur](client-export-fails-in-rumur.md).
+- **Test:** `result_details::exported_*` and `rumur::rumur_agrees_on_exported_models`.
 - **Cost:** None.

@@ -1,18 +1,22 @@
 //! Rewrites a model in the plain dialect of Rumur. Every line keeps its number.
 
+mod declarations;
+mod facts;
 mod failures;
+mod terminals;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashSet, VecDeque};
 use std::ops::Range;
+use std::rc::Rc;
 
 use fleetcheck_model::ir::RECURSION_STACK_BYTES;
 use itertools::Itertools;
 
+use self::facts::ModelFacts;
 use crate::TypedModel;
 use crate::syntax::{ast, parse_items, tokenize_source};
 use crate::typed::{
-    BinaryOperator, Call, Domain, Expression, ExpressionKind, Quantifier, Span, Statement,
-    StatementKind, VariableId, VariableKind,
+    BinaryOperator, Domain, Expression, ExpressionKind, Quantifier, Span, Statement, StatementKind,
 };
 
 /// A guard copies its bounds, so the text grows exponentially with the depth of guarded bounds.
@@ -32,17 +36,19 @@ const BOUND_STORAGE: &str = "type LoopBound_: -4611686018427387903..461168601842
 /// and with each `terminal` as a rule that changes nothing. It has the same states.
 pub fn export_model(model: &TypedModel) -> String {
     stacker::grow(RECURSION_STACK_BYTES, || {
-        let mut exporter = Exporter::new(model);
-        let tokens = tokenize_source(&model.source).expect("the model was parsed before");
-        exporter.semicolon_ends = (tokens.iter().tuple_windows())
-            .filter(|(_, next)| model.get_text(next.span) == ";")
-            .map(|(token, next)| (token.span.end, next.span.end))
-            .collect();
+        let mut exporter = Exporter::new(model, ModelFacts::new(model).into());
+        exporter.find_function_writes();
+        exporter.remove_moved_aliases();
         exporter.rewrite_code();
         exporter.rewrite_items(&parse_items(&model.source).expect("the model was parsed before"));
         let mut output = exporter.apply_edits(0..model.source.len());
-        if output.contains("store_loop_bounds_(") && !model.source.contains(BOUND_STORAGE) {
-            output.insert_str(0, BOUND_STORAGE);
+        for (function, storage) in [
+            ("store_loop_bounds_", BOUND_STORAGE),
+            ("take_failure_", failures::FAILURE_STORAGE),
+        ] {
+            if output.contains(function) && !model.source.contains(storage) {
+                output.insert_str(0, storage);
+            }
         }
         output.split('\n').map(replace_separators).join("\n")
     })
@@ -73,36 +79,48 @@ struct Edit {
 
 struct Exporter<'m> {
     model: &'m TypedModel,
+    facts: Rc<ModelFacts>,
     /// Edits at one position apply in the order of this list.
-    edits: Vec<Edit>,
+    edits: VecDeque<Edit>,
     /// The aliases of a header occur once per enclosed item, but are rewritten once.
     visited_spans: HashSet<Span>,
-    /// The bounds of intervals whose text is replaced.
+    /// The expressions whose text is replaced.
     replaced_spans: HashSet<Span>,
-    /// For each function, the global variables and `var` parameters that it may write.
-    function_writes: Vec<HashSet<VariableId>>,
-    /// The end of each semicolon, by the end of the token before it.
-    semicolon_ends: HashMap<u32, u32>,
     /// The number of bounds around the text that is rewritten.
     bound_depth: usize,
 }
 
 impl<'m> Exporter<'m> {
-    fn new(model: &'m TypedModel) -> Self {
+    fn new(model: &'m TypedModel, facts: Rc<ModelFacts>) -> Self {
         Self {
             model,
-            edits: Vec::new(),
+            facts,
+            edits: VecDeque::new(),
             visited_spans: HashSet::new(),
             replaced_spans: HashSet::new(),
-            function_writes: vec![HashSet::new(); model.functions.len()],
-            semicolon_ends: HashMap::new(),
             bound_depth: 0,
         }
     }
 
+    fn list_tokens_from(&self, position: u32) -> &[Span] {
+        let tokens = &self.facts.tokens;
+        &tokens[tokens.partition_point(|it| it.start < position)..]
+    }
+
+    fn get_last_token(&self, span: Span) -> Span {
+        let tokens = &self.facts.tokens;
+        tokens[tokens.partition_point(|it| it.end < span.end)]
+    }
+
+    /// Returns the end of the semicolon after `end`, or `end` if there is none.
+    fn include_semicolon(&self, end: u32) -> u32 {
+        let next = self.list_tokens_from(end).first();
+        (next.filter(|&&it| self.model.get_text(it) == ";")).map_or(end, |it| it.end)
+    }
+
     fn replace_text(&mut self, start: u32, end: u32, text: impl Into<String>) {
         let text = text.into();
-        self.edits.push(Edit { start, end, text });
+        self.edits.push_back(Edit { start, end, text });
     }
 
     fn insert_text(&mut self, position: u32, text: impl Into<String>) {
@@ -111,7 +129,8 @@ impl<'m> Exporter<'m> {
 
     /// Drops the edits within replaced text, and keeps the line ends of that text.
     fn apply_edits(mut self, range: Range<usize>) -> String {
-        self.edits.sort_by_key(|edit| edit.start);
+        self.parenthesize_constant_chains(&range);
+        self.edits.make_contiguous().sort_by_key(|edit| edit.start);
         let source = &self.model.source;
         let (mut output, mut position) = (String::new(), range.start);
         for edit in &self.edits {
@@ -126,6 +145,25 @@ impl<'m> Exporter<'m> {
         output + &source[position..range.end]
     }
 
+    /// Rumur does not chain `? :`. A chain that no edit covers lies in a constant expression, which the
+    /// typed tree lacks.
+    fn parenthesize_constant_chains(&mut self, range: &Range<usize>) {
+        let chains = self.model.chained_conditionals.iter().unique();
+        let chains = Vec::from_iter(chains.filter(|span| {
+            range.start <= span.start as usize
+                && span.end as usize <= range.end
+                && !(self.edits.iter()).any(|it| (it.start..=it.end).contains(&span.start))
+        }));
+        for span in chains {
+            self.insert_text(span.start, "(");
+            self.edits.push_front(Edit {
+                start: span.end,
+                end: span.end,
+                text: ")".to_owned(),
+            });
+        }
+    }
+
     fn rewrite_items(&mut self, items: &[ast::Item]) {
         for ast::Spanned { node, span } in items {
             match node {
@@ -134,41 +172,35 @@ impl<'m> Exporter<'m> {
                         .iter()
                         .for_each(|binding| self.rewrite_constants(binding));
                 }
-                ast::ItemKind::Rule {
-                    fairness: Some(fairness),
-                    ..
-                } => {
-                    self.replace_text(fairness.span.start, fairness.span.end, "");
+                ast::ItemKind::Section(section) => self.rewrite_section(section),
+                ast::ItemKind::Function(syntax) => {
+                    self.rewrite_body(&syntax.body);
+                    let functions = &self.model.functions;
+                    let id = functions.partition_point(|it| it.span.start < span.start);
+                    if self.facts.terminal_callees.contains(&id) {
+                        self.append_check(&functions[id], syntax);
+                    }
+                }
+                ast::ItemKind::StartState { body, .. } => self.rewrite_body(body),
+                ast::ItemKind::Rule { fairness, body, .. } => {
+                    if let Some(fairness) = fairness {
+                        self.replace_text(fairness.span.start, fairness.span.end, "");
+                    }
+                    self.rewrite_body(body);
                 }
                 ast::ItemKind::Property(ast::Property { goal: Some(_), .. }) => {
-                    let end = self
-                        .semicolon_ends
-                        .get(&span.end)
-                        .copied()
-                        .unwrap_or(span.end);
+                    let end = self.include_semicolon(span.end);
                     self.replace_text(span.start, end, "/* Rumur cannot check `leadsto`. */");
                 }
                 ast::ItemKind::Property(property)
                     if property.kind == ast::PropertyKind::Terminal =>
                 {
-                    let condition = property.condition.span;
-                    let name = property.name.as_deref().unwrap_or_default();
-                    let name = name.replace(['"', '”', '\\', '\n'], " ");
-                    let mut terminals = self.model.terminals.iter();
-                    let (opening, closing) = (terminals
-                        .find(|it| it.condition.span.start == condition.start))
-                    .and_then(|it| self.format_success_test(&it.condition))
-                    .map_or((String::new(), ""), |test| (format!("{test} & ("), ")"));
-                    self.replace_text(
-                        span.start,
-                        condition.start,
-                        format!("rule \"terminal: {name}\" {opening}"),
-                    );
-                    self.replace_text(condition.end, span.end, format!("{closing} ==> begin end"));
+                    self.rewrite_terminal(property, *span);
                 }
-                ast::ItemKind::Ruleset(_, items) | ast::ItemKind::Alias(_, items) => {
-                    self.rewrite_items(items)
+                ast::ItemKind::Ruleset(quantifiers, items) => {
+                    self.rewrite_ruleset(*span, &quantifiers.node, items);
                 }
+                ast::ItemKind::Alias(_, items) => self.rewrite_items(items),
                 _ => {}
             }
         }
@@ -180,7 +212,11 @@ impl<'m> Exporter<'m> {
         let format_constant = |name: &ast::Name| {
             let constant = (model.constants.iter()).find(|constant| constant.name == name.node);
             let constant = constant.expect("the type checker lists every top-level constant");
-            let value = model.types.format_value(constant.type_id, constant.value);
+            let value = match constant.value {
+                // Its magnitude is no valid literal.
+                i64::MIN => format!("{} - 1", i64::MIN + 1),
+                value => model.types.format_value(constant.type_id, value),
+            };
             format!("{}: {value}", name.node)
         };
         let text = binding.names.iter().map(format_constant).join("; ");
@@ -189,18 +225,7 @@ impl<'m> Exporter<'m> {
 
     fn rewrite_code(&mut self) {
         let model = self.model;
-        for (index, function) in model.functions.iter().enumerate() {
-            // A recursive call can permute the parameters, so this iterates to a fixed point.
-            loop {
-                let mut writes = self.collect_block_writes(&function.body);
-                writes.retain(|&id| model.variables[id].kind != VariableKind::Local);
-                if writes == self.function_writes[index] {
-                    break;
-                }
-                self.function_writes[index] = writes;
-            }
-            self.rewrite_block(&function.body);
-        }
+        (model.functions.iter()).for_each(|it| self.rewrite_block(&it.body));
         let rules = model.start_states.iter().chain(&model.rules);
         rules
             .clone()
@@ -222,53 +247,6 @@ impl<'m> Exporter<'m> {
                 }
             }
         }
-    }
-
-    /// Returns the variables that `block` may write, with its own aliases resolved.
-    fn collect_block_writes(&self, block: &[Statement]) -> HashSet<VariableId> {
-        use StatementKind::{Alias, Assign, Call, Clear, Undefine};
-        let mut writes = HashSet::new();
-        for Statement { kind, .. } in block {
-            let (expressions, blocks) = kind.list_parts();
-            writes.extend((expressions.into_iter()).flat_map(|it| self.list_expression_writes(it)));
-            writes.extend((blocks.into_iter()).flat_map(|it| self.collect_block_writes(it)));
-            match kind {
-                Assign { target, .. } | Clear(target) | Undefine(target) => {
-                    writes.extend(target.find_variable());
-                }
-                Call(call) => writes.extend(self.list_call_writes(call)),
-                Alias { aliases, .. } => {
-                    for alias in aliases.iter().rev() {
-                        if writes.remove(&alias.variable) {
-                            writes.extend(alias.value.find_variable());
-                        }
-                    }
-                }
-                _ => {}
-            }
-        }
-        writes
-    }
-
-    fn list_expression_writes(&self, expression: &Expression) -> Vec<VariableId> {
-        let mut writes = match &expression.kind {
-            ExpressionKind::Call(call) => self.list_call_writes(call),
-            _ => Vec::new(),
-        };
-        let operands = expression.kind.list_operands().into_iter();
-        writes.extend(operands.flat_map(|it| self.list_expression_writes(it)));
-        writes
-    }
-
-    /// Returns the variables that the function of `call` may write, with arguments for its parameters.
-    fn list_call_writes(&self, call: &Call) -> Vec<VariableId> {
-        let parameters = &self.model.functions[call.function].parameters;
-        let resolve_variable = |id: &VariableId| match parameters.iter().position(|it| it == id) {
-            Some(index) => call.arguments[index].find_variable(),
-            None => Some(*id),
-        };
-        let writes = self.function_writes[call.function].iter();
-        writes.filter_map(resolve_variable).collect()
     }
 
     fn rewrite_block(&mut self, block: &[Statement]) {
@@ -349,15 +327,23 @@ impl<'m> Exporter<'m> {
 
     /// Returns the rewritten text of `bound` on one line.
     fn format_bound(&self, bound: &Expression) -> String {
+        self.format_span(bound.span, |it| {
+            it.bound_depth += 1;
+            it.rewrite_expression(bound);
+        })
+    }
+
+    /// Returns the text of `span` on one line, with only the edits that `rewrite` makes.
+    fn format_span(&self, span: Span, rewrite: impl FnOnce(&mut Self)) -> String {
         let mut exporter = Self {
-            function_writes: self.function_writes.clone(),
-            bound_depth: self.bound_depth + 1,
-            ..Self::new(self.model)
+            bound_depth: self.bound_depth,
+            ..Self::new(self.model, self.facts.clone())
         };
-        exporter.rewrite_expression(bound);
-        let text = exporter.apply_edits(bound.span.start as usize..bound.span.end as usize);
+        rewrite(&mut exporter);
+        let text = exporter.apply_edits(span.start as usize..span.end as usize);
         let tokens = tokenize_source(&text).expect("edits replace whole tokens");
-        tokens.iter().map(|token| token.text).join(" ")
+        let words = (tokens.iter()).map(|it| &text[it.span.start as usize..it.span.end as usize]);
+        words.format(" ").to_string().replace('\n', " ")
     }
 
     fn guard_bounds(&mut self, to: &Expression, [first, last, step]: [String; 3]) -> String {

@@ -159,10 +159,22 @@ Step == Next /\ PrintT(<<x, TLCGet("level")>>)"#;
     assert_eq!(result["printed"]["lines"], json!(expected));
 }
 
-/// Known issue: a `terminal` that fails does not hold, but the guard that replaces it may not fail.
+/// Known issue: the guard of an exported `terminal` cannot test a call that writes, since that would repeat the write.
 #[test]
 #[should_panic(expected = "undefined")]
-fn known_issue_exported_terminal_may_fail_within_a_function() {
+fn known_issue_exported_terminal_may_fail_within_a_writing_call() {
+    let sandbox = Sandbox::new(
+        "var owner: 0..1;
+        function read_owner(var copy: 0..1): boolean; begin copy := owner; return true; end;
+        function is_owner(): boolean; var copy: 0..1; begin return read_owner(copy) & copy = 1; end;
+        startstate begin end; rule begin owner := 1; end; terminal is_owner();",
+    );
+    sandbox.write_file("model.m", sandbox.run_command("export model.m", 0).stdout);
+    sandbox.check_model("--deadlock off", 0);
+}
+
+#[test]
+fn exported_terminal_may_fail_within_a_function() {
     let sandbox = Sandbox::new(
         "var owner: 0..1; function is_owner(): boolean; begin return owner = 1; end;
         startstate begin end; rule begin owner := 1; end; terminal is_owner();",
@@ -199,19 +211,15 @@ fn assume_statements_are_listed_among_the_assumptions() {
     );
 }
 
-/// Known issue: Rumur does not chain `? :`, and the export adds parentheses only in code.
 #[test]
-#[should_panic(expected = "chained")]
-fn known_issue_exported_type_has_no_chained_conditional() {
+fn exported_type_has_no_chained_conditional() {
     let model = "var x: 0..(false ? 1 : true ? 2 : 3); startstate begin x := 0; end;";
     let exported = Sandbox::new(model).run_command("export model.m", 0).stdout;
     assert!(!exported.contains(": true ?"), "chained");
 }
 
-/// Known issue: Rumur aborts on a ruleset over an interval, and the export does not rewrite it.
 #[test]
-#[should_panic(expected = "interval")]
-fn known_issue_exported_ruleset_has_no_interval() {
+fn exported_ruleset_has_no_interval() {
     let model = "var x: 0..2; startstate begin x := 0; end;
         ruleset i := 0 to 2 do rule begin x := i; end; end;";
     let exported = Sandbox::new(model).run_command("export model.m", 0).stdout;

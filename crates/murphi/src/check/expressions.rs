@@ -108,7 +108,12 @@ impl Checker<'_> {
                 let operand = self.check_expression_as(type_id, operand)?;
                 (ExpressionKind::Unary(*operator, operand.into()), type_id)
             }
-            ast::ExpressionKind::Conditional(operands) => self.check_conditional(operands)?,
+            ast::ExpressionKind::Conditional(operands) => {
+                let chained = (operands.iter())
+                    .filter(|it| matches!(it.node, ast::ExpressionKind::Conditional(_)));
+                (self.model.chained_conditionals).extend(chained.map(|it| it.span));
+                self.check_conditional(operands)?
+            }
             ast::ExpressionKind::Forall(quantifier, body) => {
                 self.check_quantified(ExpressionKind::Forall, quantifier, body)?
             }

@@ -3,33 +3,182 @@
 use itertools::Itertools;
 
 use super::{Exporter, get_stepped_bounds};
-use crate::typed::{BinaryOperator, Expression, ExpressionKind, TypeKind, VariableKind};
+use crate::typed::{
+    BinaryOperator, Call, Domain, Expression, ExpressionKind, Function, Quantifier, Statement,
+    StatementKind, TypeId, TypeKind, VariableKind,
+};
 
-fn join_tests(tests: impl IntoIterator<Item = Option<String>>) -> Option<String> {
+/// Tells why a quantifier has stopped. The variable is undefined in every state.
+pub(super) const FAILURE_STORAGE: &str = "var failure_: boolean; \
+    function store_failure_(): boolean; begin failure_ := true; return true; end; \
+    function take_failure_(): boolean; begin \
+      if isundefined(failure_) then return false; end; undefine failure_; return true; end; ";
+
+/// Returns the name of the function that tells whether `function` would succeed.
+pub(super) fn get_check_name(function: &Function) -> String {
+    format!("{}_succeeds_", function.name)
+}
+
+pub(super) fn join_tests(tests: impl IntoIterator<Item = Option<String>>) -> Option<String> {
     Some(tests.into_iter().flatten().join(" & ")).filter(|it| !it.is_empty())
 }
 
 impl Exporter<'_> {
-    /// Returns a condition that is false if `expression` would read an undefined value, exceed the bounds
-    /// of an array or divide by zero, outside a function. Returns `None` if there is nothing to test.
+    /// Returns a condition that is false if `expression` would fail, other than by an overflow.
+    /// Returns `None` if there is nothing to test.
     pub(super) fn format_success_test(&self, expression: &Expression) -> Option<String> {
         // The test would repeat a write.
         if !self.list_expression_writes(expression).is_empty() {
             return None;
         }
+        let test = self
+            .format_undefined_test(expression)
+            .map(|it| format!("!{it}"));
+        join_tests([self.format_operand_tests(expression), test])
+    }
+
+    /// Returns the condition that `expression` is an undefined scalar, if it can be one.
+    fn format_undefined_test(&self, expression: &Expression) -> Option<String> {
+        let kind = self.model.variables[expression.find_variable()?].kind;
         let may_be_undefined = self.model.types.is_scalar(expression.type_id)
-            && expression.find_variable().is_some_and(|id| {
-                !matches!(
-                    self.model.variables[id].kind,
-                    VariableKind::Quantifier | VariableKind::ValueAlias
-                )
-            });
-        let test = may_be_undefined.then(|| {
+            && !matches!(kind, VariableKind::Quantifier | VariableKind::ValueAlias);
+        may_be_undefined.then(|| {
             // `isundefined` takes a designator without parentheses.
             let text = self.format_bound(expression);
-            format!("!isundefined({})", text.trim_matches(['(', ')', '+', ' ']))
-        });
-        join_tests([self.format_operand_tests(expression), test])
+            format!("isundefined({})", text.trim_matches(['(', ')', '+', ' ']))
+        })
+    }
+
+    /// Like `format_success_test`, for an argument or the value of an alias, which may be undefined.
+    pub(super) fn format_argument_test(&self, expression: &Expression) -> Option<String> {
+        let is_pure = self.list_expression_writes(expression).is_empty();
+        is_pure.then(|| self.format_operand_tests(expression))?
+    }
+
+    /// Returns the condition that `value` lies within `type_id`, unless its own type shows that.
+    fn format_range_test(&self, value: &Expression, type_id: TypeId) -> Option<String> {
+        let types = &self.model.types;
+        let (low, high) = types.get_bounds(type_id)?;
+        (types.is_integer(type_id) && value.type_id != type_id)
+            .then(|| format!("({0}) >= {low} & ({0}) <= {high}", self.format_bound(value)))
+    }
+
+    /// Tests the bounds and the step of `quantifier`.
+    fn format_domain_test(&self, quantifier: &Quantifier) -> Option<String> {
+        let Domain::Interval { from, to, step } = &quantifier.domain else {
+            return None;
+        };
+        let direction = match step {
+            Some(step) => format!("({}) != 0", self.format_bound(step)),
+            None => format!(
+                "({}) <= ({})",
+                self.format_bound(from),
+                self.format_bound(to)
+            ),
+        };
+        let bounds = quantifier.domain.list_bounds().into_iter();
+        join_tests(
+            bounds
+                .map(|it| self.format_success_test(it))
+                .chain([Some(direction)]),
+        )
+    }
+
+    /// Tests the arguments of `call`.
+    fn format_argument_tests(&self, call: &Call) -> Option<String> {
+        let parameters = &self.model.functions[call.function].parameters;
+        join_tests(
+            parameters
+                .iter()
+                .zip(&call.arguments)
+                .flat_map(|(&parameter, argument)| {
+                    let range =
+                        self.format_range_test(argument, self.model.variables[parameter].type_id);
+                    let range = range.map(|range| match self.format_undefined_test(argument) {
+                        Some(is_undefined) => format!("({is_undefined} | ({range}))"),
+                        None => range,
+                    });
+                    [self.format_operand_tests(argument), range]
+                }),
+        )
+    }
+
+    /// Returns the call that tells whether the function of `call` would succeed.
+    pub(super) fn format_check_call(&self, call: &Call) -> String {
+        let name = get_check_name(&self.model.functions[call.function]);
+        let arguments = call.arguments.iter().map(|it| self.format_bound(it));
+        format!("{name}({})", arguments.format(", "))
+    }
+
+    /// Tests `operands` in turn, up to the first for which the condition `format_stop` holds.
+    fn format_chain_test<'e>(
+        &self,
+        operands: impl DoubleEndedIterator<Item = &'e Expression>,
+        format_stop: impl Fn(String) -> String,
+    ) -> Option<String> {
+        operands.rev().fold(None, |rest, operand| {
+            let stop = || format_stop(format!("({})", self.format_bound(operand)));
+            let rest = rest.map(|rest| format!("({} | ({rest}))", stop()));
+            join_tests([self.format_success_test(operand), rest])
+        })
+    }
+
+    /// Tests what `statement`, a part of `function` that writes nothing in an expression, evaluates
+    /// before its blocks or its call. Of several aliases, it tests the first.
+    pub(super) fn format_statement_test(
+        &self,
+        function: &Function,
+        statement: &Statement,
+    ) -> Option<String> {
+        let test = |it| self.format_success_test(it);
+        match &statement.kind {
+            StatementKind::Assign { target, value } => join_tests([
+                test(value),
+                self.format_operand_tests(target),
+                self.format_range_test(value, target.type_id),
+            ]),
+            StatementKind::Clear(target) | StatementKind::Undefine(target) => {
+                self.format_operand_tests(target)
+            }
+            StatementKind::If { branches, .. } => {
+                self.format_chain_test(branches.iter().map(|it| &it.0), |it| it)
+            }
+            StatementKind::Switch { value, cases, .. } => {
+                let is_selected = |label| format!("({}) = {label}", self.format_bound(value));
+                let labels = cases.iter().flat_map(|it| &it.0);
+                join_tests([test(value), self.format_chain_test(labels, is_selected)])
+            }
+            StatementKind::For { quantifier, .. } => self.format_domain_test(quantifier),
+            StatementKind::Alias { aliases, .. } => {
+                self.format_operand_tests(&aliases.first()?.value)
+            }
+            StatementKind::Call(call) => self.format_argument_tests(call),
+            StatementKind::Return(Some(value)) => join_tests([
+                test(value),
+                self.format_range_test(value, function.return_type?),
+            ]),
+            kind => join_tests(kind.list_parts().0.into_iter().map(test)),
+        }
+    }
+
+    /// Returns the header of `quantifier`, and the start of a disjunction that holds if that is empty.
+    fn format_quantifier_header(&self, quantifier: &Quantifier) -> (String, String) {
+        let Some(bounds) = get_stepped_bounds(quantifier) else {
+            let header = self.format_span(quantifier.span, |exporter| {
+                let bounds = quantifier.domain.list_bounds();
+                bounds
+                    .into_iter()
+                    .for_each(|it| exporter.rewrite_expression(it));
+            });
+            return (header, String::new());
+        };
+        let name = &self.model.variables[quantifier.variable].name;
+        let [first, last, step] = bounds.map(|it| format!("({})", self.format_bound(it)));
+        let is_empty = format!("({step} > 0 ? {first} > {last} : {first} < {last})");
+        (
+            format!("{name} := {first} to ({is_empty} ? {first} : {last}) by {step}"),
+            format!("{is_empty} | "),
+        )
     }
 
     /// Like `format_success_test`, but `expression` itself may be undefined.
@@ -40,11 +189,8 @@ impl Exporter<'_> {
             rest.map(|rest| format!("({sign}{} | ({rest}))", format(condition)))
         };
         let operands = expression.kind.list_operands();
-        let test_chain = |sign| {
-            (operands.iter().rev()).fold(None, |rest, it| {
-                join_tests([test(it), test_unless(sign, it, rest)])
-            })
-        };
+        let test_chain =
+            |sign| self.format_chain_test(operands.iter().copied(), |it| format!("{sign}{it}"));
         match &expression.kind {
             ExpressionKind::And(_) | ExpressionKind::Implies(..) => test_chain("!"),
             ExpressionKind::Or(_) => test_chain(""),
@@ -54,42 +200,16 @@ impl Exporter<'_> {
                 test_unless("", operands[0], test(operands[2])),
             ]),
             ExpressionKind::Forall(quantifier, body) | ExpressionKind::Exists(quantifier, body) => {
-                let bounds = quantifier.domain.list_bounds();
-                let name = &self.model.variables[quantifier.variable].name;
-                let (header, emptiness_test) = match (&bounds[..], get_stepped_bounds(quantifier)) {
-                    (_, Some(bounds)) => {
-                        let [first, last, step] = bounds.map(format);
-                        let is_empty =
-                            format!("({step} > 0 ? {first} > {last} : {first} < {last})");
-                        (
-                            format!(":= {first} to ({is_empty} ? {first} : {last}) by {step}"),
-                            format!("{is_empty} | "),
-                        )
-                    }
-                    ([first, last], _) => (
-                        format!(":= {} to {}", format(first), format(last)),
-                        String::new(),
-                    ),
-                    _ => {
-                        let tokens =
-                            super::tokenize_source(self.model.get_text(quantifier.span)).ok()?;
-                        (
-                            tokens[1..].iter().map(|it| it.text).join(" "),
-                            String::new(),
-                        )
-                    }
-                };
-                let sign = if matches!(expression.kind, ExpressionKind::Forall(..)) {
-                    "!"
-                } else {
-                    ""
-                };
-                // If a value decides, the quantifier is evaluated, and fails only if an earlier value does.
                 let body_test = test(body).map(|succeeds| {
-                    let decides = format!("{succeeds} & {sign}{}", format(body));
-                    format!("({emptiness_test}forall {name} {header} do {succeeds} end | exists {name} {header} do {decides} end)")
+                    let (header, emptiness_test) = self.format_quantifier_header(quantifier);
+                    let is_universal = matches!(expression.kind, ExpressionKind::Forall(..));
+                    let sign = if is_universal { "!" } else { "" };
+                    // The search stops at the first value that decides or fails.
+                    let stops =
+                        format!("({succeeds}) ? ({sign}{}) : store_failure_()", format(body));
+                    format!("({emptiness_test}!exists {header} do {stops} end | !take_failure_())")
                 });
-                join_tests(bounds.into_iter().map(test).chain([body_test]))
+                join_tests([self.format_domain_test(quantifier), body_test])
             }
             ExpressionKind::Index { array, index } => {
                 let TypeKind::Array {
@@ -98,11 +218,7 @@ impl Exporter<'_> {
                 else {
                     unreachable!("the operand of an index is an array");
                 };
-                let range = (self.model.types.get_bounds(index_type))
-                    .filter(|_| {
-                        self.model.types.is_integer(index_type) && index.type_id != index_type
-                    })
-                    .map(|(low, high)| format!("{0} >= {low} & {0} <= {high}", format(index)));
+                let range = self.format_range_test(index, index_type);
                 join_tests([test(array), test(index), range])
             }
             ExpressionKind::Binary(
@@ -114,9 +230,11 @@ impl Exporter<'_> {
                 test(right),
                 Some(format!("{} != 0", format(right))),
             ]),
-            ExpressionKind::Call(_) | ExpressionKind::IsUndefined(_) => {
-                join_tests(operands.iter().map(|it| self.format_operand_tests(it)))
-            }
+            ExpressionKind::Call(call) => join_tests([
+                self.format_argument_tests(call),
+                Some(self.format_check_call(call)),
+            ]),
+            ExpressionKind::IsUndefined(operand) => self.format_operand_tests(operand),
             _ => join_tests(operands.iter().copied().map(test)),
         }
     }

@@ -71,6 +71,8 @@ pub struct TypedModel {
     /// The first expression that uses a value of one scalarset as a value of another of the same
     /// size. Rumur allows that, and the two are then not independently symmetric.
     pub scalarset_conversion: Option<Span>,
+    /// The conditionals that are a branch of another without parentheses, also in constant expressions.
+    pub chained_conditionals: Vec<Span>,
 }
 
 impl TypedModel {

@@ -122,6 +122,21 @@ fn rumur_agrees_on_exported_models() {
             "ruleset i: 0..1 do rule begin end; liveness x = i leadsto x = 0 /* Note */; end;",
             1,
         ),
+        ("ruleset i := 1 to 2 do rule begin x := i; end; end;", 3),
+        (
+            "ruleset i := 3 to 0 by -2; j := 0 to 0 do rule begin x := i + j; end; endruleset;",
+            3,
+        ),
+        ("ruleset i := 0 to 1 do end;", 1),
+        (
+            "rule const LAST: false ? 1 : true ? 2 : 3; var p, q: array [0..1] of enum { On };
+            for i: 0..(false ? 0 : true ? LAST : 0) do x := i; end; end;",
+            2,
+        ),
+        (
+            "const LEAST: -9223372036854775807 - 1; invariant LEAST < 0;",
+            1,
+        ),
     ] {
         let model = parse_text(&format!(
             "type Value: 0..3; var x, owner: Value; a: array [0..1] of Value;
@@ -134,5 +149,67 @@ fn rumur_agrees_on_exported_models() {
             (state_count, Vec::new()),
             "{items}"
         );
+    }
+}
+
+#[test]
+#[ignore = "needs rumur and a C compiler"]
+fn an_exported_terminal_holds_in_rumur_only_if_it_does_not_fail() {
+    let in_function = |body: &str| {
+        format!(
+            "function test(v: 0..1): 0..1; var copy: 0..1; begin {body} end; terminal test(x) = 0;"
+        )
+    };
+    for (items, holds) in [
+        (in_function("return a[v];"), true),
+        (in_function("return a[v + 1];"), false),
+        (in_function("return v + 2;"), false),
+        (in_function("copy := v + 2; return 0;"), false),
+        (in_function("if v = 1 then return 0; end;"), false),
+        (in_function("assert v = 1; return 0;"), false),
+        (in_function("error \"no\"; return 0;"), false),
+        (in_function("load(copy, 0); return copy;"), true),
+        (in_function("load(copy, 1); return 0;"), false),
+        (in_function("return v = 0 ? test(2) : 0;"), false),
+        (in_function("return v = 0 ? test(1) : 0;"), true),
+        (
+            in_function("switch v case 0: return 0; case a[1]: end;"),
+            true,
+        ),
+        (in_function("switch v case a[1], 0: return 0; end;"), false),
+        (
+            in_function("alias i: v + 2; e: a[i] do return 0; end;"),
+            false,
+        ),
+        (
+            in_function("copy := 0; while a[copy] = 0 do copy := 1; end; return 0;"),
+            false,
+        ),
+        ("terminal exists i: 0..1 do a[i] = 0 end;".to_owned(), true),
+        (
+            "terminal exists i: 0..1 do a[1 - i] = 0 end;".to_owned(),
+            false,
+        ),
+        ("alias e: a[a[0]] do terminal e = 0; end;".to_owned(), true),
+        ("alias e: a[a[1]] do terminal true; end;".to_owned(), false),
+    ] {
+        let text = format!(
+            "var x: 0..1; a: array [0..1] of 0..1;
+            procedure load(var target: 0..1; index: 0..1); begin target := a[index]; end;
+            startstate begin x := 0; a[0] := 0; end; {items}"
+        );
+        let model = parse_text(&text);
+        let graph = StateGraph::explore_model(&model, STATE_LIMIT).unwrap();
+        let expected = graph.compute_expectation(&Options {
+            deadlock: DeadlockMode::Stuck,
+            ..Options::default()
+        });
+        assert_eq!(expected.violation.is_none(), holds, "{items}");
+        let result = run_rumur(
+            &fleetcheck_murphi::export_model(&model),
+            DeadlockMode::Stuck,
+        );
+        let expected_errors = Vec::from_iter((!holds).then_some("deadlock"));
+        assert_eq!(result.errors, expected_errors, "{items}");
     }
 }

@@ -1,0 +1,126 @@
+//! Rewrites the declarations and rulesets that Rumur refuses.
+
+use itertools::Itertools;
+
+use super::{Edit, Exporter};
+use crate::syntax::ast::{Binding, Body, Domain, Item, Quantifier, Section, Type, TypeKind};
+use crate::typed::Span;
+
+/// Returns the keyword of `section` and the span of each of its declarations.
+pub(super) fn list_declarations(section: &Section) -> (&'static str, Vec<Span>) {
+    let get_span = |it: &Binding<Type>| it.names[0].span.extend_to(it.value.span);
+    match section {
+        Section::Constants(bindings) => {
+            let spans = bindings
+                .iter()
+                .map(|it| it.names[0].span.extend_to(it.value.span));
+            ("const", spans.collect())
+        }
+        Section::Types(bindings) => ("type", bindings.iter().map(get_span).collect()),
+        Section::Variables(bindings) => ("var", bindings.iter().map(get_span).collect()),
+    }
+}
+
+/// Appends the `enum` types in `binding` that belong to several names. `is_shared` tells whether
+/// `binding` does.
+fn list_shared_enums(binding: &Binding<Type>, is_shared: bool, enums: &mut Vec<Span>) {
+    let is_shared = is_shared || binding.names.len() > 1;
+    let mut pending = vec![&binding.value];
+    while let Some(node) = pending.pop() {
+        match &node.node {
+            TypeKind::Enum(_) if is_shared => enums.push(node.span),
+            TypeKind::Array { index, element } => pending.extend([&**element, &**index]),
+            TypeKind::Record(fields) => {
+                (fields.iter()).for_each(|it| list_shared_enums(it, is_shared, enums));
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Exporter<'_> {
+    /// Rumur repeats the type of `x, y: T` for each name, so an `enum` in it gets a declaration of its own.
+    pub(super) fn rewrite_section(&mut self, section: &Section) {
+        let (Section::Types(bindings) | Section::Variables(bindings)) = section else {
+            return;
+        };
+        let (keyword, spans) = list_declarations(section);
+        for (binding, span) in bindings.iter().zip(spans) {
+            let mut enums = Vec::new();
+            list_shared_enums(binding, false, &mut enums);
+            for span_of_enum in enums {
+                let name = format!("Enum_{}_", span_of_enum.start);
+                let members = self.format_span(span_of_enum, |_| {});
+                self.insert_text(span.start, format!("type {name}: {members}; {keyword} "));
+                self.replace_text(span_of_enum.start, span_of_enum.end, name);
+            }
+        }
+    }
+
+    /// Rewrites the declarations of `body`, and adds the `begin` that Rumur needs after them.
+    pub(super) fn rewrite_body(&mut self, body: &Body) {
+        (body.sections.iter()).for_each(|it| self.rewrite_section(it));
+        let declarations = body.sections.iter().flat_map(|it| list_declarations(it).1);
+        let Some(last) = declarations.last() else {
+            return;
+        };
+        let tokens = self.list_tokens_from(last.end);
+        let get_word = |span| self.model.get_text(span).to_ascii_lowercase();
+        let next =
+            (tokens.iter()).find(|&&it| ![";", "const", "type", "var"].contains(&&*get_word(it)));
+        if let Some(&next) = next.filter(|&&it| get_word(it) != "begin") {
+            let (start, text) = (next.start, "begin ".to_owned());
+            // It precedes the edits of the first statement.
+            self.edits.push_front(Edit {
+                start,
+                end: start,
+                text,
+            });
+        }
+    }
+
+    /// Rumur aborts on a ruleset over an interval, so that becomes a range. For a step other than 1,
+    /// an alias computes the value from an index.
+    pub(super) fn rewrite_ruleset(
+        &mut self,
+        span: Span,
+        quantifiers: &[Quantifier],
+        items: &[Item],
+    ) {
+        let mut aliases = Vec::new();
+        for Quantifier { name, domain } in quantifiers {
+            let Domain::Interval { .. } = domain.node else {
+                continue;
+            };
+            let Some(&parameter) = self.facts.ruleset_parameters.get(&name.span) else {
+                let end = self.include_semicolon(span.end);
+                self.replace_text(span.start, end, "/* This ruleset has no item. */");
+                return;
+            };
+            let (name_text, first, last_index) = (&name.node, parameter.first, parameter.count - 1);
+            let text = if parameter.step == 1 {
+                format!(
+                    "{name_text}: {first}..{}",
+                    first.wrapping_add_unsigned(last_index)
+                )
+            } else {
+                let sign = if parameter.step < 0 { '-' } else { '+' };
+                let distance = parameter.step.unsigned_abs();
+                aliases.push(format!(
+                    "{name_text}: {first} {sign} {distance} * {name_text}_index_"
+                ));
+                format!("{name_text}_index_: 0..{last_index}")
+            };
+            self.replace_text(name.span.start, domain.span.end, text);
+        }
+        if let Some(first) = items.first().filter(|_| !aliases.is_empty()) {
+            self.insert_text(
+                first.span.start,
+                format!("alias {} do ", aliases.iter().join("; ")),
+            );
+            let closer = self.get_last_token(span);
+            self.replace_text(closer.start, closer.end, "end; end");
+        }
+        self.rewrite_items(items);
+    }
+}

@@ -275,7 +275,8 @@ Symmetry == Permutations(Nodes)";
         let config = "INIT Init NEXT Next SYMMETRY Symmetry CONSTANT Nodes = {a, b, c, d, e, f}";
         sandbox.write_file("Queue.cfg", format!("{config} INVARIANT {invariant}"));
         let [flat, sets] = ["flat", "sets"].map(|space| {
-            let options = "--symmetry off --deadlock off --threads 2 --schedule-out out.json";
+            let options =
+                "--symmetry off --deadlock off --search levels --schedule-out out.json --threads 2";
             sandbox.run_command(&format!("check Queue.tla {options} --space {space}"), 1);
             sandbox.read_file("out.json")
         });

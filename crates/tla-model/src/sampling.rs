@@ -20,6 +20,11 @@ const MAX_SAMPLE_BYTES: usize = 6 << 20;
 const MAX_SAMPLED_STATE_COUNT: usize = 1 << 15;
 /// That bound applies after this many expansions, so that one state with many successors is not the whole sample.
 const MIN_BOUNDED_EXPANSION_COUNT: usize = 1 << 12;
+/// The elements that the expansion of one state may enumerate. The search may never reach that state,
+/// if a `VIEW` hides it or a violation precedes it.
+const MAX_ELEMENT_COUNT: u64 = 1 << 20;
+/// Beyond this many, each of those elements counts as an evaluated node.
+const FREE_ELEMENT_COUNT: u64 = 1 << 12;
 /// The work for one successor besides evaluation, in evaluated nodes.
 const SUCCESSOR_STEP_COUNT: u64 = 16;
 /// Until one fails, invariants are tested only in this many first states, up to this depth, and once
@@ -62,6 +67,8 @@ pub struct Sampler<'a> {
     random: fastrand::Rng,
     byte_limit: usize,
     state_limit: usize,
+    /// An expansion has exceeded [`MAX_ELEMENT_COUNT`].
+    has_abandoned_state: bool,
     /// The evaluator before the first expansion, unless it is large.
     base: Option<Evaluator>,
 }
@@ -166,6 +173,7 @@ impl<'a> Sampler<'a> {
             random: fastrand::Rng::with_seed(0),
             byte_limit: 0,
             state_limit: 0,
+            has_abandoned_state: false,
         };
         sampler.roots = (initial_states.iter())
             .filter_map(|&state| sampler.add_state(state, 0))
@@ -258,7 +266,7 @@ impl<'a> Sampler<'a> {
         let first_step = self.evaluator.step_count;
         let result = test_predicates(&mut self.evaluator, &self.system.invariants, state);
         self.test_step_count = self.evaluator.step_count - first_step;
-        result != Ok(true)
+        !matches!(result, Ok(true) | Err(Fault::Stopped))
     }
 
     /// The search ends at a state that violates an invariant, so such a state gets no successors.
@@ -293,6 +301,15 @@ impl<'a> Sampler<'a> {
             self.failure_depth = self.failure_depth.min(depth);
         }
         self.states[index].successors = Some(successors);
+    }
+
+    fn expand_within_limits(&mut self, index: usize) {
+        self.evaluator.element_allowance = Some(MAX_ELEMENT_COUNT);
+        self.expand_state(index, false);
+        let allowance = self.evaluator.element_allowance.take().unwrap_or_default();
+        self.has_abandoned_state |= allowance == 0;
+        self.evaluator.step_count +=
+            (MAX_ELEMENT_COUNT - allowance).saturating_sub(FREE_ELEMENT_COUNT);
     }
 
     /// Returns a random state that is not expanded.
@@ -339,9 +356,9 @@ impl<'a> Sampler<'a> {
             && self.evaluator.check_stop().is_ok()
         {
             let Some(unexpanded) = self.pop_frontier() else {
-                return true;
+                return !self.has_abandoned_state;
             };
-            self.expand_state(unexpanded, false);
+            self.expand_within_limits(unexpanded);
             let start = match self.random.bool() {
                 true => unexpanded,
                 false => self.roots[self.random.usize(..self.roots.len())],
@@ -359,7 +376,7 @@ impl<'a> Sampler<'a> {
                 return;
             }
             if self.states[index].successors.is_none() {
-                self.expand_state(index, false);
+                self.expand_within_limits(index);
             }
             // The draw visits every successor.
             let successor_count = self.states[index].successors.as_ref().map_or(0, Vec::len);

@@ -140,3 +140,27 @@ fn threads_share_the_evaluation_of_a_large_constant() {
         0,
     );
 }
+
+#[test]
+fn sampling_abandons_an_expensive_state_that_the_view_hides() {
+    for invariant in [
+        r"history = 30 => \A outer \in SUBSET (1..history - 9) : \A inner \in SUBSET outer : 0 \notin inner",
+        r"Permutations(1..(history \div 3)) # {}",
+        r#"Double(history \div 2) # """#,
+    ] {
+        let definitions = format!(
+            r#"INSTANCE Sequences
+VARIABLES bits, history
+Init == bits = [index \in 1..13 |-> 0] /\ history = 0
+Next == \E index \in 1..13 : bits' = [bits EXCEPT ![index] = 1 - @] /\ history' = history + 1
+Spec == Init /\ [][Next]_<<bits, history>>
+View == bits
+RECURSIVE Double(_)
+Double(count) == IF count = 0 THEN "a" ELSE LET text == Double(count - 1) IN text \o text
+Inv == {invariant}"#
+        );
+        let options = "--threads 1 --memory-limit 128MiB --deadline 120s";
+        let result = check_with_options(&definitions, "VIEW View INVARIANT Inv", options, 0);
+        assert_eq!(result["states"], 8192, "{invariant}");
+    }
+}

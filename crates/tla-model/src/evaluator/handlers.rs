@@ -128,7 +128,9 @@ fn select_common_handler(builtin: Builtin) -> Handler {
 
 #[cold]
 fn fill_cell(evaluator: &mut Evaluator, cell: usize, body: &Node) -> Fallible<Value> {
+    let element_allowance = evaluator.element_allowance.take();
     let result = grow_stack(|| evaluator.evaluate(body));
+    evaluator.element_allowance = element_allowance;
     evaluator.cells[cell] = (result.err().is_none_or(Fault::is_cacheable)).then_some(result);
     result
 }

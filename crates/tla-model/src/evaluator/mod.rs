@@ -51,6 +51,9 @@ pub struct Evaluator {
     /// The number of evaluated nodes, a deterministic measure of time.
     pub step_count: u64,
     pub step_limit: u64,
+    /// If given, the elements that expressions other than constants may still enumerate. An operation
+    /// that needs more sets it to 0, and fails with [`Fault::Stopped`] before it begins.
+    pub element_allowance: Option<u64>,
     /// The same for the number of cells of the decision trees.
     pub cell_limit: usize,
     pub asymmetries: Asymmetries,
@@ -98,6 +101,7 @@ impl Evaluator {
             primed: vec![Value::NONE; routines.variable_count],
             step_count: 0,
             step_limit: u64::MAX,
+            element_allowance: None,
             cell_limit: usize::MAX,
             asymmetries: Asymmetries::default(),
             disabled_optimizations: OptimizationSet::default(),

@@ -69,10 +69,20 @@ impl Evaluator {
     /// Charges a bounded evaluation for a call or an enumeration, before that begins.
     #[inline]
     pub(super) fn charge_budget(&mut self, count_work: impl FnOnce(&Self) -> u64) -> Fallible<()> {
+        if self.budget.is_none() && self.element_allowance.is_none() {
+            return Ok(());
+        }
+        let work = count_work(self);
+        if let Some(allowance) = self.element_allowance {
+            self.element_allowance = Some(allowance.saturating_sub(work));
+            if work > allowance {
+                return Err(Fault::Stopped);
+            }
+        }
         let Some(budget) = self.budget else {
             return Ok(());
         };
-        let step_count = self.step_count.saturating_add(count_work(self));
+        let step_count = self.step_count.saturating_add(work);
         if step_count < budget.step_limit && self.calls.get_depth() < budget.depth_limit {
             self.step_count = step_count;
             return Ok(());

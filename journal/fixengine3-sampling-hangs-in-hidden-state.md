@@ -1,0 +1,9 @@
+# fixengine3-sampling-hangs-in-hidden-state
+
+- **Found by:** an independent, model-run test of the engine's fixes.
+- **Symptom:** A search of 15,625 states never started, or ran out of memory, if a formula was expensive in a state that the `VIEW` hides.
+- **Cause:** The walks that choose the layout ignore the view. Their budget counted evaluated nodes, but not the elements that one node enumerates.
+- **Fix:** They abandon a state that enumerates more than 2^20 elements or characters, except in constants, and count the elements
+  against their budget. The layout then stays open.
+- **Test:** `tla_search::sampling_abandons_an_expensive_state_that_the_view_hides`.
+- **Cost:** A specification that enumerates that much in each state has a smaller sample, and may restart with a wider layout.

@@ -31,8 +31,9 @@ impl Deletions {
     /// Whether this has the run that has `id` and `origin`.
     fn contains_run(&self, id: RunId, origin: &Origin) -> bool {
         let (term, first_id) = origin.get_identity(id);
-        (self.by_term.get(&term)).is_some_and(|ids| ids.contains(&first_id))
-            || (origin.checksum).is_some_and(|it| self.without_term.contains(&(first_id, it)))
+        let has_identity = (self.by_term.get(&term)).is_some_and(|ids| ids.contains(&first_id))
+            || (origin.checksum).is_some_and(|it| self.without_term.contains(&(first_id, it)));
+        has_identity && !origin.is_second_run
     }
 }
 
@@ -44,6 +45,9 @@ pub struct Origin {
     id_offsets: Vec<u64>,
     /// The checksum of the handle of an exported run with the term 0, which all logs share.
     checksum: Option<u32>,
+    /// The run holds the verdict of a cancelled run with its identity, whose deletion does not concern it.
+    #[serde(default)]
+    pub is_second_run: bool,
 }
 
 impl Origin {
@@ -52,6 +56,11 @@ impl Origin {
             term,
             ..Self::default()
         }
+    }
+
+    /// Lists the offsets of the earlier handles that select this run.
+    fn list_own_offsets(&self) -> &[u64] {
+        &self.id_offsets[usize::from(self.is_second_run)..]
     }
 
     /// Returns the term and the first id of the run that now has `id`.
@@ -71,7 +80,15 @@ pub struct ExportedRun {
     aliases: Vec<Alias>,
 }
 
-/// An unfinished run of a diverged log that was not imported, because `target` has its key and request.
+impl ExportedRun {
+    /// Lists the handle of the run, and those that are its aliases.
+    pub fn list_handles(&self) -> impl Iterator<Item = RunHandle> {
+        let aliases = self.aliases.iter().map(|alias| alias.handle);
+        aliases.chain([self.run.get_handle()])
+    }
+}
+
+/// A run of a diverged log that was not imported, because `target` is that run or its retry.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Alias {
     handle: RunHandle,
@@ -84,7 +101,7 @@ impl Alias {
     fn has_handle(&self, handle: RunHandle) -> bool {
         let offset = self.handle.id.wrapping_sub(handle.id);
         handle.key_checksum == self.handle.key_checksum
-            && (offset == 0 || self.origin.id_offsets.contains(&offset))
+            && (offset == 0 || self.origin.list_own_offsets().contains(&offset))
     }
 }
 
@@ -135,11 +152,14 @@ impl RunOrigins {
 
     /// Makes each handle of `exported`, which is not imported, select `target`.
     pub fn insert_alias(&mut self, exported: &ExportedRun, target: RunHandle) {
-        self.aliases.push(Alias {
-            handle: exported.run.get_handle(),
-            origin: exported.origin.clone(),
-            target,
-        });
+        let (handle, origin) = (exported.run.get_handle(), exported.origin.clone());
+        if handle != target {
+            self.aliases.push(Alias {
+                handle,
+                origin,
+                target,
+            });
+        }
         self.copy_aliases(exported, target);
     }
 
@@ -156,6 +176,11 @@ impl RunOrigins {
     /// Whether the runs `first` and `second` stem from one submission, given equal checksums.
     pub fn has_equal_identity(&self, first: RunId, second: RunId) -> bool {
         self.get_origin(first).get_identity(first) == self.get_origin(second).get_identity(second)
+    }
+
+    /// Whether the handle that the imported run `id` had with `previous_id` still selects it.
+    pub fn keeps_handle(&self, id: RunId, previous_id: RunId) -> bool {
+        (self.get_origin(id).list_own_offsets()).contains(&id.wrapping_sub(previous_id))
     }
 
     /// Returns the term of the leader that assigned `id` in this log.
@@ -185,8 +210,10 @@ impl RunOrigins {
         let identity @ (_, first_id) = exported.origin.get_identity(exported.run.id);
         let mut ids = self.iter_imported_ids(first_id).chain([first_id]);
         ids.any(|id| {
+            let origin = self.get_origin(id);
             is_deleted_here(RunHandle::new(id, &exported.run.submission))
-                && self.get_origin(id).get_identity(id) == identity
+                && origin.get_identity(id) == identity
+                && (origin.is_second_run || !exported.origin.is_second_run)
         }) || (self.imported_deletions).contains_run(exported.run.id, &exported.origin)
     }
 

@@ -3,16 +3,17 @@
 use anyhow::Result;
 
 use super::Store;
-use crate::RunId;
 use crate::log::{ExportedRun, LogState, Outcome, Run, RunHandle};
 
 /// The effect that the import of a run would have.
 #[derive(Debug, PartialEq, Eq)]
 pub enum ImportAction {
     Insert,
+    /// A run ends once, so its verdict cannot replace a cancellation. It becomes a second run.
+    InsertSecondRun,
     /// A backup, or a lagging copy of the diverged log, has supplied this run without its outcome.
-    Finish(RunId),
-    /// The run is unfinished, and this one has its key and request. Its handle will select this one.
+    Finish(RunHandle),
+    /// The handles of the run will select this one, which is that run or its retry.
     Alias(RunHandle),
 }
 
@@ -37,15 +38,23 @@ impl Store {
         let runs = self.find_runs_by_key(state, &submission.key)?;
         let copies = Vec::from_iter(runs.iter().filter(|run| is_same_run(run)));
         if let Some(run) = copies.iter().find(|run| run.outcome.is_none()) {
-            return Ok((exported.run.outcome.as_ref()).map(|_| ImportAction::Finish(run.id)));
+            return match exported.run.outcome {
+                Some(_) => Ok(Some(ImportAction::Finish(run.get_handle()))),
+                None => self.plan_alias(state, exported, run),
+            };
         }
-        if (state.origins).is_deleted(exported, |handle| state.is_deleted(handle)) {
+        let alias_target = state.origins.find_alias_target(exported.run.get_handle());
+        if (state.origins).is_deleted(exported, |handle| state.is_deleted(handle))
+            || alias_target.is_some_and(|target| state.is_deleted(target))
+        {
             return Ok(None);
         }
-        if !copies.is_empty() {
-            // A run ends once, so its verdict cannot replace a cancellation. It becomes a second run.
-            let is_new = has_verdict(&exported.run) && !copies.into_iter().any(has_verdict);
-            return Ok(is_new.then_some(ImportAction::Insert));
+        if let Some(first_copy) = copies.first() {
+            return match copies.iter().find(|run| has_verdict(run)) {
+                _ if !has_verdict(&exported.run) => self.plan_alias(state, exported, first_copy),
+                Some(copy) => self.plan_alias(state, exported, copy),
+                None => Ok(Some(ImportAction::InsertSecondRun)),
+            };
         }
         if state.recent_requests.find_response(submission).is_some() {
             return Ok(None);
@@ -53,7 +62,7 @@ impl Store {
         if exported.run.outcome.is_some() {
             return Ok(Some(ImportAction::Insert));
         }
-        if (state.origins.find_alias_target(exported.run.get_handle())).is_some() {
+        if alias_target.is_some() {
             return Ok(None);
         }
         // A deposed leader holds submissions that their clients have since repeated.
@@ -64,12 +73,30 @@ impl Store {
         }))
     }
 
+    /// Returns an action if a handle of `exported` is unknown in `state`, which has that run as `copy`.
+    fn plan_alias(
+        &self,
+        state: &LogState,
+        exported: &ExportedRun,
+        copy: &Run,
+    ) -> Result<Option<ImportAction>> {
+        let target = copy.get_handle();
+        for handle in exported.list_handles().filter(|&handle| handle != target) {
+            let handle = self.resolve_handle(state, handle)?;
+            if !state.is_deleted(handle) && self.find_handle(state, handle.id)? != Some(handle) {
+                return Ok(Some(ImportAction::Alias(target)));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns `handle` with the id that its run has in `state`, which an import changes.
     pub fn resolve_handle(&self, state: &LogState, handle: RunHandle) -> Result<RunHandle> {
         if !handle.has_checksum() {
             return Ok(handle);
         }
         let ids = state.origins.iter_imported_ids(handle.id);
+        let ids = ids.filter(|&id| state.origins.keeps_handle(id, handle.id));
         let imports = Vec::from_iter(ids.map(|id| RunHandle { id, ..handle }));
         let alias_target = state.origins.find_alias_target(handle);
         if imports.is_empty() && alias_target.is_none() {
@@ -97,6 +124,7 @@ mod tests {
     use tempfile::TempDir;
 
     use super::*;
+    use crate::RunId;
     use crate::log::{Command, MAX_QUEUE_LENGTH, Selection, SelectionError, Submission};
 
     /// A log whose leader has `term`.
@@ -176,6 +204,19 @@ mod tests {
                 self.apply_command(Command::ImportRun(state.export_run(run).into()));
             }
             self.create_fork(0);
+        }
+
+        /// Imports the run `handle` with a verdict, and returns the handle of the last run.
+        fn import_verdict(&mut self, handle: RunHandle) -> RunHandle {
+            let mut run = self.find_run(handle).unwrap();
+            let result = RunResult {
+                verdict: Verdict::Verified,
+                ..RunResult::create_incomplete(&run.submission.spec, &[], String::new())
+            };
+            run.outcome = Some(Outcome::Result(result.into()));
+            self.apply_command(Command::ImportRun(self.state.export_run(run).into()));
+            let id = self.state.last_run_id;
+            RunHandle { id, ..handle }
         }
 
         fn find_run(&self, handle: RunHandle) -> Option<Run> {
@@ -304,18 +345,58 @@ mod tests {
     fn the_handle_of_a_deleted_run_selects_no_imported_verdict() {
         let mut log = TestLog::new(1);
         let handle = log.save_run();
-        let mut run = log.find_run(handle).unwrap();
-        let result = RunResult {
-            verdict: Verdict::Verified,
-            ..RunResult::create_incomplete(&run.submission.spec, &[], String::new())
-        };
-        run.outcome = Some(Outcome::Result(result.into()));
-        log.apply_command(Command::ImportRun(log.state.export_run(run).into()));
+        log.import_verdict(handle);
         log.delete_run(handle.id);
         assert!(
             log.find_run(handle).is_none(),
             "the handle selects a second run"
         );
+    }
+
+    #[test]
+    fn the_deletion_of_a_cancelled_run_spares_its_second_run_in_another_log() {
+        let mut diverged = TestLog::new(1);
+        let mut early_backup = diverged.create_fork(2);
+        early_backup.save_run();
+        let first = diverged.save_run();
+        let second = diverged.import_verdict(first);
+        let late_backup = diverged.create_fork(2);
+        diverged.delete_run(first.id);
+        for (mut current, first_id) in [(early_backup, None), (late_backup, Some(1))] {
+            current.import_log(&diverged);
+            assert!(has_verdict(&current.find_run(second).unwrap()));
+            assert_eq!(current.find_run(first).map(|run| run.id), first_id);
+            current.delete_run(current.find_run(second).unwrap().id);
+            current.import_log(&diverged);
+            assert_eq!(current.find_run(second), None);
+        }
+    }
+
+    #[test]
+    fn the_handles_of_a_diverged_log_select_the_runs_that_a_backup_has_supplied() {
+        let [mut first, mut diverged] = [1, 2].map(TestLog::new);
+        let mut submission = create_submission("");
+        let alias = first.submit_run(&submission);
+        submission.request_id = Some(0);
+        let target = diverged.submit_run(&submission);
+        let mut backups = [diverged.create_fork(3), diverged.create_fork(3)];
+        diverged.import_log(&first);
+        for backup in &mut backups {
+            backup.import_log(&diverged);
+            assert_eq!(backup.find_run(alias).unwrap().get_handle(), target);
+            let expected_state = backup.state.clone();
+            backup.import_log(&diverged);
+            assert_eq!(backup.state, expected_state);
+            diverged.import_verdict(target);
+        }
+
+        let [mut own, mut importer] = [4, 5].map(TestLog::new);
+        let handle = own.save_run();
+        importer.save_run();
+        importer.import_log(&own);
+        let imported_handle = importer.find_run(handle).unwrap().get_handle();
+        own.import_log(&importer);
+        assert_eq!(own.find_run(imported_handle).unwrap().get_handle(), handle);
     }
 
     #[test]
@@ -352,8 +433,14 @@ mod tests {
         later.import_log(&current);
         assert_eq!(later.find_run(handle).unwrap().id, 2);
 
-        // The handle prefers its own run, and never returns to the retry.
         diverged.cancel_run(handle.id);
+        let mut emptied = current.create_fork(4);
+        emptied.cancel_run(retry.id);
+        emptied.delete_run(retry.id);
+        emptied.import_log(&diverged);
+        assert_eq!(emptied.find_run(handle), None);
+
+        // The handle prefers its own run, and never returns to the retry.
         current.import_log(&diverged);
         assert_eq!(current.find_run(handle).unwrap().id, 2);
         current.delete_run(2);

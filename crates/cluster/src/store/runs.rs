@@ -16,7 +16,9 @@ use super::row::{get_checksum, get_decoded_length};
 use super::tables::{KEYS, RUNS, SUMMARIES};
 use super::{Store, decode_row, encode_row};
 use crate::RunId;
-use crate::log::{Command, Effect, LogState, Rejection, Run, RunIdSet, RunSummary, Submission};
+use crate::log::{
+    Command, Effect, ExportedRun, LogState, Rejection, Run, RunIdSet, RunSummary, Submission,
+};
 
 pub(super) fn decode_run_row<T: DeserializeOwned>(id: RunId, row: &[u8]) -> Result<T> {
     decode_row(row).with_context(|| format!("cannot read run {id}"))
@@ -163,7 +165,15 @@ impl Store {
             }
             Command::ImportRun(exported) => match self.plan_import(state, exported)? {
                 Some(ImportAction::Insert) => state.apply_command(command),
-                Some(ImportAction::Finish(id)) => state.finish_imported_run(id, &exported.run),
+                Some(ImportAction::InsertSecondRun) => {
+                    let mut exported = ExportedRun::clone(exported);
+                    exported.origin.is_second_run = true;
+                    state.apply_command(Command::ImportRun(exported.into()))
+                }
+                Some(ImportAction::Finish(target)) => {
+                    Arc::make_mut(&mut state.origins).insert_alias(exported, target);
+                    state.finish_imported_run(target.id, &exported.run)
+                }
                 Some(ImportAction::Alias(target)) => {
                     Arc::make_mut(&mut state.origins).insert_alias(exported, target);
                     Ok(create_effect(target.id))

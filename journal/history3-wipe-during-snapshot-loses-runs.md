@@ -7,7 +7,7 @@ Case `history3-wipe-during-snapshot-loses-runs`, found by an independent, model-
 **Cause.** A leader asks once which ended runs a follower has, and then sends the others and the snapshot. While it waited for its own disk, the
 follower restarted empty and was admitted. The new process accepted the rest of the sequence.
 
-**Fix.** The snapshot names the incarnation that answered the question, and any other refuses it. The leader then starts again.
+**Fix.** The snapshot names [the answer](fixlog3-late-chunk-overwrites-restored-runs.md) to that question, and any other process refuses it. The leader then starts again.
 
 **Test.** `simulation::slow_disks::a_node_that_is_wiped_between_two_chunks_of_a_snapshot_gets_every_run`, which failed before.
 

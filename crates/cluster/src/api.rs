@@ -31,6 +31,8 @@ pub(crate) enum Request {
         generation: Generation,
         /// The nodes that the file lists, removed ones included.
         node_count: NodeId,
+        /// The address of a leader that has not answered the client, although other nodes do.
+        unreachable_leader: Option<String>,
     },
     Submit(Arc<Submission>),
     /// Waits for the end of the run, but for no longer than `wait`.

@@ -86,7 +86,13 @@ impl Server {
     }
 
     async fn answer_request(&self, request: Request) -> Result<Response, RequestError> {
-        if let Request::LocateLeader { .. } = request {
+        if let Request::LocateLeader {
+            unreachable_leader, ..
+        } = &request
+        {
+            if let Some(address) = unreachable_leader {
+                self.member.request_leadership(address);
+            }
             _ = timeout(
                 LOCATE_WAIT,
                 self.member.watch_leader().wait_for(Option::is_some),
@@ -100,6 +106,7 @@ impl Server {
             Request::LocateLeader {
                 generation,
                 node_count,
+                ..
             } => self.describe_leader(&generation, node_count).await,
             Request::SelectRuns(selection) => {
                 self.select_runs(selection).await.map(Response::Selected)

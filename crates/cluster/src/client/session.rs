@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
-use tokio::time::{interval, sleep, timeout};
+use tokio::time::{Instant, interval, sleep, timeout};
 
 use super::ClientError;
 use super::transfer::TransferMonitor;
@@ -21,6 +21,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// A search for the leader asks `PROBES_PER_INTERVAL` more nodes after each interval.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const PROBES_PER_INTERVAL: usize = 3;
+/// A leader that other nodes name, and that does not answer for this long, is asked to hand over.
+const UNREACHABLE_LEADER_TIMEOUT: Duration = Duration::from_secs(8);
 
 struct Connection {
     reader: FrameReader,
@@ -43,6 +45,8 @@ pub struct Session {
     /// Their credentials are refused, and `addresses` lacks them.
     removed_nodes: BTreeSet<NodeId>,
     leader: Option<Connection>,
+    /// The last leader that a node has named, and since when it has not answered. It outlasts a request.
+    silent_leader: Option<(String, Instant)>,
     /// The most informative cause of the current request's failure.
     pub detail: Option<String>,
     /// A leader may have received a request that has had no answer since.
@@ -58,6 +62,7 @@ impl Session {
             config: config.clone(),
             removed_nodes: BTreeSet::new(),
             leader: None,
+            silent_leader: None,
             detail: None,
             has_unanswered_request: false,
             transfers: TransferMonitor::default(),
@@ -154,7 +159,7 @@ impl Session {
     /// Lists the addresses of the nodes that do not answer within `max_wait`.
     pub async fn list_silent_addresses(&self, max_wait: Duration) -> Vec<String> {
         let probes = self.addresses.iter().map(async |address| {
-            let probe = probe_node(&self.network, address, &self.config, &self.transfers);
+            let probe = probe_node(&self.network, address, &self.config, &self.transfers, None);
             let has_answered = matches!(timeout(max_wait, probe).await, Ok(Ok(_)));
             (!has_answered).then(|| address.clone())
         });
@@ -165,10 +170,10 @@ impl Session {
     async fn find_leader(&mut self) -> Connection {
         self.load_nodes();
         let (network, config, transfers) = (&self.network, &self.config, &self.transfers);
-        let probe = async |address: String| {
+        let probe = async |address: String, unreachable_leader| {
             let probe = timeout(
                 LOCATE_WAIT + ATTEMPT_TIMEOUT,
-                probe_node(network, &address, config, transfers),
+                probe_node(network, &address, config, transfers, unreachable_leader),
             );
             let result = probe.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
             (address, result)
@@ -177,17 +182,26 @@ impl Session {
         let mut in_flight = HashSet::new();
         let mut probes = FuturesUnordered::new();
         let mut ticks = interval(PROBE_INTERVAL);
+        let silent_leader = &mut self.silent_leader;
+        let mut is_reporting = false;
         let (connection, generation, removed_nodes) = loop {
             let addresses: Vec<String> = tokio::select! {
                 _ = ticks.tick() => (&mut candidates).take(PROBES_PER_INTERVAL).cloned().collect(),
                 Some((address, result)) = probes.next() => {
                     in_flight.remove(&address);
+                    if Result::is_ok(&result) {
+                        silent_leader.take_if(|(leader, _)| *leader == address);
+                    }
                     match result {
                         Ok((connection, Response::IsLeader { generation, removed_nodes })) => {
                             break (connection, generation, removed_nodes);
                         }
                         Ok((_, Response::NotLeader { leader_address })) => {
                             self.detail = Some(format!("{address} is up, but does not lead"));
+                            if let Some(named) = &leader_address {
+                                silent_leader.take_if(|(leader, _)| leader != named);
+                                silent_leader.get_or_insert((named.clone(), Instant::now()));
+                            }
                             leader_address.into_iter().collect()
                         }
                         Ok(_) => {
@@ -201,13 +215,22 @@ impl Session {
                     }
                 }
             };
+            let unreachable_leader = (silent_leader.as_ref())
+                .filter(|(_, time)| time.elapsed() >= UNREACHABLE_LEADER_TIMEOUT)
+                .map(|(leader, _)| leader);
+            if unreachable_leader.is_some() && !is_reporting {
+                // The coordinators come first.
+                candidates = self.addresses.iter().cycle();
+            }
+            is_reporting = unreachable_leader.is_some();
             for address in addresses {
                 if in_flight.insert(address.clone()) {
-                    probes.push(probe(address));
+                    probes.push(probe(address, unreachable_leader.cloned()));
                 }
             }
         };
         drop(probes);
+        self.silent_leader = None;
         self.record_nodes(&generation, &removed_nodes);
         connection
     }
@@ -218,6 +241,7 @@ async fn probe_node(
     address: &str,
     config: &ClusterConfig,
     transfers: &TransferMonitor,
+    unreachable_leader: Option<String>,
 ) -> io::Result<(Connection, Response)> {
     let stream = network.connect(address, Service::Client).await?;
     // Many probes must not add up to a transfer.
@@ -228,6 +252,7 @@ async fn probe_node(
         .call(&Request::LocateLeader {
             generation: config.generation.clone(),
             node_count: config.nodes.len() as NodeId,
+            unreachable_leader,
         })
         .await?;
     Ok((connection, response))

@@ -1,8 +1,7 @@
 //! Passes the leadership from a worker to a coordinator, which has its core to itself, and from a
-//! node that is cut off from the workers to one that reaches them.
+//! node that is cut off from the workers or from a client to one that reaches them.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -11,6 +10,7 @@ use tokio::time::sleep;
 use super::membership_manager::MembershipManager;
 use super::reachability::Reachability;
 use super::replica::Replica;
+use super::types::Vote;
 use crate::NodeId;
 use crate::api::MemberStatus;
 use crate::config::Role;
@@ -22,6 +22,8 @@ const HANDOVER_DELAY: Duration = Duration::from_secs(5);
 const SESSION_CHECK_FACTOR: u32 = 4;
 /// The number of candidates of each role in one attempt.
 const CANDIDATE_COUNT: usize = 5;
+/// In the order of preference.
+const ROLES: [Role; 2] = [Role::Coordinator, Role::Worker];
 
 /// Hands over when the oldest run ends, so that an unreliable coordinator disturbs a run at most once.
 pub async fn hand_over_leadership(
@@ -40,7 +42,9 @@ pub async fn hand_over_leadership(
         while replica.is_leader() && !has_coordinator() {
             sleep(replica.timing.heartbeat).await;
         }
-        let coordinators = list_connected_coordinators(replica, membership).await;
+        let members = membership.list_members();
+        let candidates = select_candidates(replica, &members, Role::Coordinator);
+        let coordinators = list_connected_nodes(replica, &members, &candidates).await;
         let active_run = states.borrow().queue.front().map(|run| run.id);
         if let Some(run) = active_run {
             _ = states.wait_for(|state| state.get_run(run).is_none()).await;
@@ -57,55 +61,100 @@ pub async fn hand_over_leadership(
     }
 }
 
-/// Returns coordinators that would not give the leadership back in [`hand_over_if_partitioned`].
-async fn list_connected_coordinators(
+/// Returns the `candidates` that would not give the leadership back for lack of workers.
+async fn list_connected_nodes(
     replica: &Replica,
-    membership: &MembershipManager,
+    members: &[MemberStatus],
+    candidates: &[&MemberStatus],
 ) -> Vec<NodeId> {
-    let members = membership.list_members();
-    let candidates = select_candidates(replica, &members, Role::Coordinator);
     if candidates.is_empty() {
         return Vec::new();
     }
-    let reachability = Reachability::measure(replica, &members, &candidates).await;
+    let reachability = Reachability::measure(replica, members, candidates).await;
     let counts = (reachability.candidate_counts.iter())
         .filter(|&&(_, count)| !reachability.is_partitioned(count, reachability.own_count));
     counts.map(|&(node, _)| node).collect()
 }
 
-/// Hands over if more than a third of the workers get no session, and another voter reaches them.
+/// Hands over to a voter that the workers or a client can reach, if they cannot reach this node.
 pub async fn hand_over_if_partitioned(
     replica: &Replica,
     membership: &MembershipManager,
 ) -> anyhow::Error {
     let mut leader = replica.watch_leader();
-    let count_sessions = || replica.worker_session_count.load(Ordering::Relaxed);
     loop {
         _ = leader.wait_for(|leader| replica.is_self(leader)).await;
-        let (term, previous_count) = (replica.get_term(), count_sessions());
+        let (term, previous_count) = (replica.get_term(), count_usable_workers(replica));
         sleep(SESSION_CHECK_FACTOR * replica.timing.get_failure_timeout()).await;
-        let (members, session_count) = (membership.list_members(), count_sessions());
-        let workers = members.iter().filter(|member| member.role == Role::Worker);
         let is_same_leadership = || replica.is_leader() && replica.get_term() == term;
-        if 3 * session_count >= 2 * workers.count()
-            || session_count > previous_count
-            || !is_same_leadership()
-        {
+        if !is_same_leadership() {
             continue;
         }
-        let candidates = [Role::Coordinator, Role::Worker]
-            .map(|role| select_candidates(replica, &members, role));
-        let reachability = Reachability::measure(replica, &members, &candidates.concat()).await;
-        let successor = (reachability.candidate_counts.iter())
-            .find(|&&(_, count)| reachability.is_partitioned(reachability.own_count, count));
-        if let Some(&(successor, _)) = successor.filter(|_| is_same_leadership()) {
+        let members = membership.list_members();
+        let (successor, cause) =
+            match find_worker_successor(replica, &members, previous_count).await {
+                None => (find_client_successor(replica, &members).await, "a client"),
+                successor => (successor, "the workers"),
+            };
+        if let Some(successor) = successor.filter(|_| is_same_leadership()) {
             tracing::warn!(
                 successor,
-                "handing over, because this node does not reach the workers"
+                "handing over, because {cause} cannot reach this node"
             );
             _ = replica.raft.trigger().transfer_leader(successor).await;
         }
     }
+}
+
+/// Returns the number of workers that have a session and receive entries.
+fn count_usable_workers(replica: &Replica) -> usize {
+    let failed_nodes = replica.transport.failed_appends.lock();
+    let workers = replica.connected_workers.lock();
+    workers
+        .iter()
+        .filter(|node| !failed_nodes.contains(node))
+        .count()
+}
+
+/// Returns a voter that reaches more workers, if over a third are unusable and that does not improve.
+async fn find_worker_successor(
+    replica: &Replica,
+    members: &[MemberStatus],
+    previous_count: usize,
+) -> Option<NodeId> {
+    let workers = members.iter().filter(|member| member.role == Role::Worker);
+    let usable_count = count_usable_workers(replica);
+    if 3 * usable_count >= 2 * workers.count() || usable_count > previous_count {
+        return None;
+    }
+    let candidates = ROLES.map(|role| select_candidates(replica, members, role));
+    let reachability = Reachability::measure(replica, members, &candidates.concat()).await;
+    let successor = (reachability.candidate_counts.iter())
+        .find(|&&(_, count)| reachability.is_partitioned(reachability.own_count, count));
+    successor.map(|&(node, _)| node)
+}
+
+/// Returns a voter to which a client has reported that it cannot reach this node.
+async fn find_client_successor(replica: &Replica, members: &[MemberStatus]) -> Option<NodeId> {
+    let nodes = std::mem::take(&mut *replica.transport.leadership_requests.lock());
+    let requesters = members
+        .iter()
+        .filter(|member| nodes.contains(&member.node_id));
+    let requesters = Vec::from_iter(requesters.cloned());
+    let candidates = ROLES.map(|role| select_candidates(replica, &requesters, role));
+    let nodes = list_connected_nodes(replica, members, &candidates.concat()).await;
+    nodes.first().copied()
+}
+
+/// Whether a client has recently reported that it cannot reach the leader `vote`.
+pub fn has_leadership_request(replica: &Replica, vote: Vote) -> bool {
+    replica
+        .leadership_request
+        .lock()
+        .is_some_and(|(term, time)| {
+            let lifetime = 2 * SESSION_CHECK_FACTOR * replica.timing.get_failure_timeout();
+            term == vote.leader_id.term && time.elapsed() < lifetime
+        })
 }
 
 /// It is false for every other member unless this node leads.

@@ -20,7 +20,8 @@ pub struct HistoryGuard {
     replica: Arc<Replica>,
     fence: Arc<GenerationFence>,
     elections: Arc<Elections>,
-    verified_leader: Mutex<Option<Vote>>,
+    /// With the number of entries that were committed when it was verified.
+    verified_leader: Mutex<Option<(Vote, u64)>>,
 }
 
 /// Whether the log ends with an entry of log format 1 or 2, which recorded no commit index.
@@ -84,7 +85,13 @@ impl HistoryGuard {
 
     /// Whether `leader` is verified, or its `message` shows that it holds the protected entries.
     pub async fn is_verified(&self, leader: Vote, message: &Message) -> Option<bool> {
-        if *self.verified_leader.lock() == Some(leader) {
+        // Later commits may be those of another leader, unless this node follows `leader`.
+        let is_current = |(verified, length)| {
+            verified == leader
+                && (self.replica.get_term() == leader.leader_id.term
+                    || self.replica.disk.history.get_content().committed_length == length)
+        };
+        if self.verified_leader.lock().is_some_and(is_current) {
             return Some(true);
         }
         let own = self.replica.read_summary().await?;
@@ -96,7 +103,7 @@ impl HistoryGuard {
         let is_verified = common_log_id.next_index()
             >= self.count_protected_entries(&own, &message.sender_generations);
         if is_verified {
-            *self.verified_leader.lock() = Some(leader);
+            *self.verified_leader.lock() = Some((leader, own.content.committed_length));
         }
         Some(is_verified)
     }
@@ -115,7 +122,7 @@ impl HistoryGuard {
         let is_follower =
             (own.history.get_last_log_id()).is_some_and(|last| last.leader_id == leader.leader_id);
         if is_follower || common_length >= self.count_protected_entries(&own, sender) {
-            *self.verified_leader.lock() = Some(leader);
+            *self.verified_leader.lock() = Some((leader, own.content.committed_length));
             return Some(Reply::Done);
         }
         let read_vote = self.replica.raft.with_raft_state(|state| *state.vote_ref());

@@ -20,6 +20,10 @@ pub const MAX_FRAME_BYTES: usize = 1 << 30;
 /// Identifies one start of a node's process.
 pub type Incarnation = u64;
 
+/// Identifies one answer to [`Request::ListRuns`]. A process accepts runs and a snapshot only with its
+/// last id, because a restart or the runs of another leader make that answer false.
+pub type TransferId = u64;
+
 /// Permission for one incarnation of a node to take part in the log.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Admission {
@@ -47,9 +51,8 @@ pub enum Request {
     },
     Vote(VoteRequest<Types>),
     /// Ended runs, which precede a snapshot.
-    StoreRuns(Vec<Run>),
-    /// Only the incarnation that answered [`Request::ListRuns`] is certain to have the ended runs.
-    InstallSnapshot(Vote, SnapshotMeta, Applied, Incarnation),
+    StoreRuns(Vec<Run>, TransferId),
+    InstallSnapshot(Vote, SnapshotMeta, Applied, TransferId),
     TransferLeader(TransferLeaderRequest<Types>),
     /// Asks for a [`Position`].
     Poll {
@@ -72,8 +75,8 @@ pub enum Request {
     GetSummary,
     /// Asks how many of these nodes, each with its address, answer a [`Request::CallBack`] of the receiver.
     Probe(Vec<(NodeId, String)>),
-    /// Asks the receiver to call the sender, which has this id and address.
-    CallBack(NodeId, String),
+    /// Asks the receiver to call the sender, which has this id and address. The bytes are padding.
+    CallBack(NodeId, String, Vec<u8>),
     /// Asks for [`Reply::Done`]. The bytes are padding.
     Ping(Vec<u8>),
 }
@@ -83,6 +86,8 @@ pub enum Reply {
     Appended {
         log_id: Option<LogId>,
         is_disk_low: bool,
+        /// A client reaches the receiver, but not the leader.
+        requests_leadership: bool,
     },
     Conflict(LogId),
     HigherVote(Vote),
@@ -91,7 +96,7 @@ pub enum Reply {
     Position(Position),
     Done,
     /// Ids with checksums, in order.
-    StoredRuns(Vec<(RunId, u32)>, Incarnation),
+    StoredRuns(Vec<(RunId, u32)>, TransferId),
     /// The receiver ignores the request until this incarnation, or this challenge of its history guard, is admitted.
     NotAdmitted(Incarnation),
     /// The announced node must stop, for this reason.

@@ -39,10 +39,10 @@ mod voter_poll;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use anyhow::Result;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use self::compaction::compact_log;
 pub use self::disk::Disk;
@@ -110,6 +110,7 @@ impl LogMember {
             elections: elections.clone(),
             membership: membership.clone(),
             importer: RunImporter::new(replica.clone(), membership.clone(), runs.clone()),
+            transfer: None.into(),
         });
         Ok(Arc::new(Self {
             membership,
@@ -197,9 +198,17 @@ impl LogMember {
         copies::wait_for_copies(&self.replica, &self.membership).await
     }
 
-    /// Records how many workers have a session with this node's scheduler.
-    pub fn set_worker_session_count(&self, count: usize) {
-        (self.replica.worker_session_count).store(count, Ordering::Relaxed);
+    /// Records the workers that have a session with this node's scheduler.
+    pub fn set_connected_workers(&self, workers: Vec<NodeId>) {
+        *self.replica.connected_workers.lock() = workers;
+    }
+
+    /// Asks the leader to hand over to this node, if it has the address that a client cannot reach.
+    pub fn request_leadership(&self, unreachable_address: &str) {
+        let position = self.replica.get_position();
+        if (position.leader).is_some_and(|leader| leader.address == unreachable_address) {
+            *self.replica.leadership_request.lock() = Some((position.term, Instant::now()));
+        }
     }
 
     pub fn get_generations(&self) -> Generations {

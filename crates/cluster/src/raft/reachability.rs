@@ -19,7 +19,11 @@ const PING_BYTES: usize = 2 << 10;
 /// Returns how many of `nodes` have direct connections with this node in both directions.
 pub async fn count_reachable_nodes(replica: &Replica, nodes: &[(NodeId, String)]) -> usize {
     let transport = &replica.transport;
-    let request = Request::CallBack(replica.node_id, transport.own_address.clone());
+    let request = Request::CallBack(
+        replica.node_id,
+        transport.own_address.clone(),
+        vec![0; PING_BYTES],
+    );
     let message = transport.create_message(request);
     let calls = nodes.iter().map(|(id, address)| {
         let target = transport.create_target(*id, address);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
 use openraft::async_runtime::WatchReceiver;
@@ -77,8 +77,10 @@ pub struct Replica {
     pub is_restore_pending: AtomicBool,
     /// A peer has refused this node's credential as that of a removed node.
     pub is_refused: AtomicBool,
-    /// The number of workers that have a session with this node's scheduler, while it leads.
-    pub worker_session_count: AtomicUsize,
+    /// The workers that have a session with this node's scheduler, while it leads.
+    pub connected_workers: Mutex<Vec<NodeId>>,
+    /// The last term whose leader a client could not reach, and the time of its last report.
+    pub leadership_request: Mutex<Option<(Term, Instant)>>,
     /// When the last successful confirmation of this node's leadership began.
     confirmed_at: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -106,6 +108,8 @@ impl Replica {
             }),
             low_disk_nodes: Mutex::default(),
             append_times: Mutex::default(),
+            failed_appends: Mutex::default(),
+            leadership_requests: Mutex::default(),
             resigned_vote: Mutex::default(),
             disk: disk.clone(),
             timing: timing.clone(),
@@ -133,7 +137,8 @@ impl Replica {
             gate: Gate::new(),
             is_restore_pending: false.into(),
             is_refused: false.into(),
-            worker_session_count: 0.into(),
+            connected_workers: Mutex::default(),
+            leadership_request: Mutex::default(),
             replacement_cause: watch::Sender::default(),
             confirmed_at: None.into(),
             leadership: Leadership::new(timing.lease),

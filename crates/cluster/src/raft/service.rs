@@ -15,12 +15,13 @@ use tokio_util::io::InspectReader;
 
 use super::election::Elections;
 use super::generation::{GenerationFence, OutdatedLog};
+use super::handover::has_leadership_request;
 use super::history_guard::HistoryGuard;
 use super::import::RunImporter;
 use super::membership_manager::MembershipManager;
 use super::messages::{
     Admission, Announcement, CallFrame, MAX_FRAME_BYTES, Message, Reply, ReplyFrame, Request,
-    Target,
+    Target, TransferId,
 };
 use super::reachability::{call_back, count_reachable_nodes};
 use super::replica::Replica;
@@ -43,6 +44,8 @@ pub struct LogService {
     pub(super) elections: Arc<Elections>,
     pub(super) membership: Arc<MembershipManager>,
     pub(super) importer: RunImporter,
+    /// It is locked while a request of that transfer takes effect.
+    pub(super) transfer: tokio::sync::Mutex<Option<TransferId>>,
 }
 
 impl LogService {
@@ -208,7 +211,7 @@ impl LogService {
                 self.record_leader(request, leader_address);
                 Reply::NotAdmitted(self.replica.gate.incarnation)
             }
-            Request::ListRuns | Request::StoreRuns(_) | Request::InstallSnapshot(..)
+            Request::ListRuns | Request::StoreRuns(..) | Request::InstallSnapshot(..)
                 if !may_store =>
             {
                 Reply::NotAdmitted(self.replica.gate.incarnation)
@@ -219,19 +222,21 @@ impl LogService {
                     store.write(Durability::Immediate, |_| Ok(()))?;
                     store.list_checksums()
                 };
+                let mut current = self.transfer.lock().await;
                 let runs = self.replica.disk.run_task(list).await.ok()?;
-                Reply::StoredRuns(runs, self.replica.gate.incarnation)
+                Reply::StoredRuns(runs, *current.insert(rand::random()))
             }
-            Request::StoreRuns(runs) => {
+            Request::StoreRuns(runs, transfer) => {
+                let current = self.transfer.lock().await;
+                current.filter(|current| current == transfer)?;
                 let runs = runs.clone();
                 let insert = move |store: &Store| store.insert_runs(&runs, Durability::Immediate);
                 self.replica.disk.run_task(insert).await.ok()?;
                 Reply::Done
             }
-            Request::InstallSnapshot(vote, meta, applied, incarnation) => {
-                if *incarnation != self.replica.gate.incarnation {
-                    return None;
-                }
+            Request::InstallSnapshot(vote, meta, applied, transfer) => {
+                let mut current = self.transfer.lock().await;
+                current.take_if(|current| current == transfer)?;
                 self.truncate_superseded_entries(*vote, meta.last_log_id)
                     .await?;
                 let snapshot = Snapshot {
@@ -273,7 +278,7 @@ impl LogService {
             Request::Probe(nodes) => {
                 Reply::ReachableCount(count_reachable_nodes(&self.replica, nodes).await)
             }
-            Request::CallBack(node, address) => call_back(&self.replica, *node, address).await?,
+            Request::CallBack(node, address, _) => call_back(&self.replica, *node, address).await?,
             Request::Ping(_) => Reply::Done,
             Request::Import(commands) => self.importer.commit_batch(commands.clone()).await?,
             Request::Campaign => {
@@ -302,6 +307,7 @@ impl LogService {
             Ok(log_id) => Reply::Appended {
                 log_id,
                 is_disk_low: self.replica.disk.store.is_disk_low(),
+                requests_leadership: has_leadership_request(&self.replica, request.vote),
             },
             Err(AppendError::Conflict { log_id, .. }) => Reply::Conflict(log_id),
             Err(AppendError::HigherVote(vote)) => return Some(Reply::HigherVote(vote)),

@@ -42,6 +42,10 @@ pub struct Transport {
     pub low_disk_nodes: Mutex<BTreeSet<NodeId>>,
     /// The round-trip time of each follower's last request with entries, unless a request has failed since.
     pub append_times: Mutex<BTreeMap<NodeId, Duration>>,
+    /// The followers whose last request with entries had no answer, although heartbeats may have one.
+    pub failed_appends: Mutex<BTreeSet<NodeId>>,
+    /// The followers whose last answer asked for the leadership.
+    pub leadership_requests: Mutex<BTreeSet<NodeId>>,
     /// The vote of a leadership that this node has given up. It replicates nothing under that vote.
     pub resigned_vote: Mutex<Option<Vote>>,
     pub disk: Disk,
@@ -64,7 +68,7 @@ impl Transport {
     fn create_leader_message(&self, leader: Option<Vote>, request: Request) -> Arc<Message> {
         let has_payload = match &request {
             Request::Append { request, .. } => !request.entries.is_empty(),
-            Request::StoreRuns(_) | Request::InstallSnapshot(..) | Request::Import(_) => true,
+            Request::StoreRuns(..) | Request::InstallSnapshot(..) | Request::Import(_) => true,
             _ => false,
         };
         Arc::new(Message {
@@ -143,6 +147,13 @@ impl Peer {
         }
     }
 
+    fn update_set(&self, nodes: &Mutex<BTreeSet<NodeId>>, contains_peer: bool) {
+        match contains_peer {
+            true => nodes.lock().insert(self.node_id),
+            false => nodes.lock().remove(&self.node_id),
+        };
+    }
+
     /// Converts an unexpected reply into an error.
     fn create_error(&self, reply: Option<Reply>) -> Unreachable<Types> {
         if let Some(Reply::NotAdmitted(incarnation)) = reply {
@@ -167,8 +178,8 @@ impl Peer {
         let call = |request| self.replicate(vote, request, SNAPSHOT_CHUNK_TIMEOUT);
         let mut own = self.read_store(Store::list_checksums).await?;
         own.retain(|run| snapshot.runs.has_ended_run(run.0));
-        let (stored, incarnation) = match call(Request::ListRuns).await {
-            Some(Reply::StoredRuns(stored, incarnation)) => (stored, incarnation),
+        let (stored, transfer) = match call(Request::ListRuns).await {
+            Some(Reply::StoredRuns(stored, transfer)) => (stored, transfer),
             reply => return Err(self.create_error(reply)),
         };
         let (mut copied, mut missing) = (BTreeSet::new(), Vec::new());
@@ -188,7 +199,7 @@ impl Peer {
             let runs;
             (runs, missing) = self.read_store(read).await?;
             copied.extend(runs.iter().map(|run| run.id));
-            match call(Request::StoreRuns(runs)).await {
+            match call(Request::StoreRuns(runs, transfer)).await {
                 Some(Reply::Done) => {}
                 reply => return Err(self.create_error(reply)),
             }
@@ -209,7 +220,7 @@ impl Peer {
                 "the snapshot is outdated",
             )));
         }
-        let request = Request::InstallSnapshot(vote, meta, snapshot, incarnation);
+        let request = Request::InstallSnapshot(vote, meta, snapshot, transfer);
         match call(request).await {
             Some(Reply::SnapshotInstalled(received)) => {
                 Ok(SnapshotResponse::new(disown_vote(vote, received)))
@@ -239,7 +250,10 @@ impl RaftNetworkV2<Types> for Peer {
         };
         let reply = self.replicate(vote, request, timeout).await;
         if reply.is_none() {
-            self.transport.low_disk_nodes.lock().remove(&self.node_id);
+            self.update_set(&self.transport.low_disk_nodes, false);
+        }
+        if sent_at.is_some() {
+            self.update_set(&self.transport.failed_appends, reply.is_none());
         }
         if !matches!(reply, Some(Reply::Appended { .. })) {
             self.transport.append_times.lock().remove(&self.node_id);
@@ -250,12 +264,10 @@ impl RaftNetworkV2<Types> for Peer {
             Some(Reply::Appended {
                 log_id,
                 is_disk_low,
+                requests_leadership,
             }) => {
-                let mut nodes = self.transport.low_disk_nodes.lock();
-                match is_disk_low {
-                    true => nodes.insert(self.node_id),
-                    false => nodes.remove(&self.node_id),
-                };
+                self.update_set(&self.transport.low_disk_nodes, is_disk_low);
+                self.update_set(&self.transport.leadership_requests, requests_leadership);
                 Ok(Ok(log_id))
             }
             Some(Reply::Conflict(log_id)) => Ok(Err(AppendError::Conflict { log_id, hint: None })),

@@ -111,7 +111,7 @@ impl Term {
                     let (workers, coordinators) = list_nodes_by_role(&self.log);
                     let mut state = self.state.lock();
                     let connected = state.sessions.keys().filter(|node| workers.contains(node));
-                    self.log.set_worker_session_count(connected.count());
+                    self.log.set_connected_workers(connected.copied().collect());
                     state.machine.set_nodes(workers, coordinators);
                 }
                 _ = ticks.tick() => self.handle_input(|state, now| state.machine.handle_tick(now)),

@@ -318,3 +318,18 @@ fn nodes_that_cannot_write_to_stderr_finish_a_run() {
     }
     cluster.run_command("check model.m --deadline 2m", 0);
 }
+
+/// The worker is down, so no missing session shows that the leader accepts no connection.
+#[test]
+fn a_leader_that_clients_cannot_reach_hands_over() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    let run = save_run(&mut cluster.create_client());
+    wait_for_voters(&mut cluster.create_client(), 4);
+    (0..4).for_each(|node| cluster.kill_node(node));
+    // Node 0 campaigns first, and listens on the address of the worker instead of its own.
+    let options = format!("{CLUSTER} --listen {}", cluster.get_address(3));
+    cluster.restart_node_with_options(0, &options);
+    (1..3).for_each(|node| cluster.restart_node(node));
+    assert_history(&mut cluster.create_client(), &[run]);
+}

@@ -66,6 +66,18 @@ fn create_admission(incarnation: u64, catch_up_index: u64) -> Option<Admission> 
     })
 }
 
+async fn start_transfer(member: &LogMember) -> TransferId {
+    let admission = create_admission(member.replica.gate.incarnation, 0);
+    match member
+        .service
+        .answer_request(&Request::ListRuns, admission)
+        .await
+    {
+        Some(Reply::StoredRuns(_, transfer)) => transfer,
+        reply => panic!("the reply is {reply:?}"),
+    }
+}
+
 #[tokio::test]
 async fn a_node_stores_once_admitted_and_votes_once_caught_up() {
     let (_directory, member) = load_follower().await;
@@ -122,7 +134,7 @@ async fn a_snapshot_replaces_a_shorter_log_of_a_later_term() {
         Vote::new_committed(6.into(), 1),
         meta.clone(),
         Default::default(),
-        member.replica.gate.incarnation,
+        start_transfer(&member).await,
     );
     let reply = member.service.answer_request(&request, None).await;
     assert!(
@@ -153,7 +165,8 @@ async fn a_failed_write_of_the_runs_of_a_snapshot_stops_the_node() {
     .unwrap();
     let run = Run::new(1, Arc::new(Submission::new(RunSpec::new("model.m", ""))));
     let admission = create_admission(member.replica.gate.incarnation, 0);
-    let request = Request::StoreRuns(vec![run]);
+    let request = Request::StoreRuns(vec![run], 0);
+    *member.service.transfer.lock().await = Some(0);
     assert!(
         member
             .service
@@ -194,4 +207,36 @@ async fn a_direct_call_for_another_node_is_not_forwarded() {
         alias.accept().unwrap_err().kind(),
         io::ErrorKind::WouldBlock
     );
+}
+
+/// A log without committed entries verifies the leaders of two histories.
+#[tokio::test]
+async fn only_the_last_transfer_stores_runs_and_installs_its_snapshot() {
+    let (_directory, member) = load_follower().await;
+    let admission = create_admission(member.replica.gate.incarnation, 0);
+    let ask = async |request| member.service.answer_request(&request, admission).await;
+    let store_run = async |model, transfer| {
+        let run = Run::new(1, Arc::new(Submission::new(RunSpec::new("model.m", model))));
+        ask(Request::StoreRuns(vec![run], transfer)).await.is_some()
+    };
+    let install_snapshot = async |transfer| {
+        let meta = SnapshotMeta {
+            last_log_id: Some(create_log_id(1, 10)),
+            ..SnapshotMeta::default()
+        };
+        let vote = Vote::new_committed(1.into(), 1);
+        (ask(Request::InstallSnapshot(
+            vote,
+            meta,
+            Default::default(),
+            transfer,
+        ))
+        .await)
+            .is_some()
+    };
+    let (lost, current) = (start_transfer(&member).await, start_transfer(&member).await);
+    assert!(store_run("current", current).await);
+    assert!(!store_run("lost", lost).await, "a delayed chunk was stored");
+    assert!(!install_snapshot(lost).await);
+    assert!(install_snapshot(current).await);
 }

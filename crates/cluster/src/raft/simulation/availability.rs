@@ -352,3 +352,20 @@ fn removed_nodes_that_answer_each_other_exit_within_25_seconds() {
     world.advance_time(Duration::from_secs(25));
     assert_eq!(world.observations.borrow().refused_nodes, [].into());
 }
+
+/// Its heartbeats arrive, so it keeps its quorum and its sessions.
+#[test]
+fn a_leader_whose_large_messages_to_the_workers_are_lost_hands_over() {
+    let mut world = World::with_nodes(6, VoterPolicy::All);
+    let addresses = (3..6).map(|node| create_node(node, Role::Worker).address);
+    world.observations.borrow_mut().low_mtu_addresses = [(0, addresses.collect())].into();
+    world.start_new_nodes();
+    world.advance_time(Duration::from_secs(1));
+    world.observations.borrow().members[&0].set_connected_workers(vec![3, 4, 5]);
+    world.wait_for_recovery();
+    assert_eq!(world.find_leader(), 0);
+    world.observations.borrow_mut().next_model = " ".repeat(5000);
+    world.advance_time(FAILOVER_TIMEOUT);
+    assert_ne!(world.find_leader(), 0);
+    world.wait_for_new_runs();
+}

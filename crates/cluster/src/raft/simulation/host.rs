@@ -23,10 +23,13 @@ use crate::store::Store;
 use crate::{NodeId, RunId};
 
 pub const PORT: u16 = 7400;
+const MTU_BYTES: usize = 1400;
 
 #[derive(Default)]
 pub struct SimulatedNetwork {
     link_bytes_per_second: Option<usize>,
+    /// Connections to these addresses stall at the first write that exceeds [`MTU_BYTES`].
+    low_mtu_addresses: Vec<String>,
 }
 
 impl Connector for SimulatedNetwork {
@@ -35,6 +38,10 @@ impl Connector for SimulatedNetwork {
             let stream = TcpStream::connect(address).await?;
             Ok(match self.link_bytes_per_second {
                 Some(bytes_per_second) => limit_send_rate(stream, bytes_per_second),
+                None if self.low_mtu_addresses.iter().any(|it| it == address) => {
+                    let is_delivered = |length| length <= MTU_BYTES;
+                    relay_writes(stream, 2 * MTU_BYTES, Duration::ZERO, is_delivered)
+                }
                 None => Box::new(stream),
             })
         })
@@ -42,16 +49,35 @@ impl Connector for SimulatedNetwork {
 }
 
 fn limit_send_rate(stream: TcpStream, bytes_per_second: usize) -> Stream {
-    let mut buffer = vec![0; bytes_per_second / 50];
+    relay_writes(
+        stream,
+        bytes_per_second / 50,
+        Duration::from_secs(1) / 50,
+        |_| true,
+    )
+}
+
+/// Sends at most `buffer_bytes` per `interval`, and nothing from the first write that is not delivered.
+fn relay_writes(
+    stream: TcpStream,
+    buffer_bytes: usize,
+    interval: Duration,
+    is_delivered: fn(usize) -> bool,
+) -> Stream {
+    let mut buffer = vec![0; buffer_bytes];
     let (caller, relay) = tokio::io::duplex(buffer.len());
     let (mut relay_reader, mut relay_writer) = tokio::io::split(relay);
     let (mut reader, mut writer) = tokio::io::split(stream);
     tokio::spawn(async move {
         let send_bytes = async {
-            while let Ok(length @ 1..) = relay_reader.read(&mut buffer).await
-                && writer.write_all(&buffer[..length]).await.is_ok()
-            {
-                sleep(Duration::from_secs(1) / 50).await;
+            while let Ok(length @ 1..) = relay_reader.read(&mut buffer).await {
+                if !is_delivered(length) {
+                    std::future::pending::<()>().await;
+                }
+                if writer.write_all(&buffer[..length]).await.is_err() {
+                    break;
+                }
+                sleep(interval).await;
             }
         };
         tokio::select! {
@@ -94,6 +120,8 @@ pub struct Observations {
     pub removed_node: Option<NodeId>,
     /// The limit on what the caller of each connection sends.
     pub link_bytes_per_second: Option<usize>,
+    /// The addresses to which each node can send only small messages.
+    pub low_mtu_addresses: BTreeMap<NodeId, Vec<String>>,
     /// The model text of the next submission.
     pub next_model: String,
     /// The client beside the leader runs it once.
@@ -125,6 +153,8 @@ pub async fn run_host(
     let config = ClusterConfig::load(&directory)?;
     let network = Arc::new(SimulatedNetwork {
         link_bytes_per_second: observations.borrow().link_bytes_per_second,
+        low_mtu_addresses: (observations.borrow().low_mtu_addresses.get(&node).cloned())
+            .unwrap_or_default(),
     });
     let builds = Arc::<BuildCheck>::default();
     if observations.borrow().refused_nodes.contains(&node) {

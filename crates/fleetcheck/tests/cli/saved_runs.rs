@@ -172,6 +172,8 @@ fn interrupt_and_resume(
         );
         child
     };
+    // The workers resume the run by themselves, possibly before the launcher has seen all nodes.
+    crate::support::wait_until(|| interrupted_nodes.is_none() || read_nodes().is_some());
     let resumed_nodes = read_nodes();
     sandbox.remove_breakpoint();
     let output = Output::from(child.wait_with_output().unwrap());

@@ -15,4 +15,5 @@
   and differed from the reference on 660. A model of the documented difference for arguments and `LET` definitions within an instance gave TLC's value for all of those.
 - **Failed attempt:** The first version ignored an outside definition that has only an `ENABLED` of the instance, and none of its variables. It differed on 8 of 3,217.
 - **Test:** `tla_conformance`, with TLC's answers in `instances.txt`, `overridden_instances.txt` and `generated_instances.txt`.
-- **Cost:** An operator that may pass such a variable to an `ENABLED` is cloned for each call, within the limit of 200,000 definitions.
+- **Cost:** An operator that may pass such a variable to an `ENABLED` is cloned, within the limit of 200,000 definitions. Cloning it
+  for each call refused 18 levels of operators that each call the next twice, so calls share a clone unless an argument may contain it.

@@ -33,16 +33,36 @@ pub fn separate_instances<'e>(
         uses: InstanceUses::default(),
         visited: HashSet::new(),
         new_bodies: Vec::new(),
+        clones: HashMap::new(),
+        last_group: 0,
         pending_clones: HashMap::new(),
         inlined_node_count: 0,
     };
     for formula in formulas {
-        separator.separate_node(formula, &[], &mut HashSet::new())?;
+        separator.separate_node(formula, &[], &mut Caller::default())?;
     }
     for (id, body) in separator.new_bodies {
         resolver.specification.definitions[id].body = body;
     }
     Ok(())
+}
+
+/// What an argument may hold.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Taint {
+    Clean,
+    /// Variables of a foreign instance.
+    Variables,
+    /// Also those of a clone in the caller's group.
+    Clones,
+}
+
+/// The definition or formula that is being separated.
+#[derive(Default)]
+struct Caller {
+    /// Calls share the clones of one group, none of which can occur in the argument of another.
+    group: usize,
+    taints: HashMap<LocalId, Taint>,
 }
 
 struct Separator<'r, 'a> {
@@ -52,18 +72,20 @@ struct Separator<'r, 'a> {
     visited: HashSet<DefinitionId>,
     /// Are applied at the end, so that each copy starts from an unchanged body.
     new_bodies: Vec<(DefinitionId, Expr)>,
+    /// By their original and their group.
+    clones: HashMap<(DefinitionId, usize), DefinitionId>,
+    last_group: usize,
     /// The clones that are being separated, by their original. A recursive call refers to them.
     pending_clones: HashMap<DefinitionId, DefinitionId>,
     inlined_node_count: usize,
 }
 
 impl Separator<'_, '_> {
-    /// `tainted` has the locals that may hold a variable of a foreign instance.
     fn separate_node(
         &mut self,
         node: &mut Expr,
         active: &[usize],
-        tainted: &mut HashSet<LocalId>,
+        caller: &mut Caller,
     ) -> Result<()> {
         let mut active = active.to_vec();
         while let Some(expansion) = self.inline_operator(node, &mut active)? {
@@ -79,16 +101,19 @@ impl Separator<'_, '_> {
         match &mut node.kind {
             ExprKind::Call(id, arguments) => {
                 let callee = Expr::new(ExprKind::Call(*id, Vec::new()), node.span);
-                let is_exposed = (arguments.iter()).any(|it| self.is_tainted(it, &active, tainted))
-                    && self.can_capture(&callee, &active);
-                *id = self.separate_callee(*id, is_exposed, &active, node.span)?;
-            }
-            ExprKind::Lambda(parameters, _) => tainted.extend(&*parameters),
-            ExprKind::Let(definitions, _) => {
-                tainted.extend(definitions.iter().flat_map(|it| &it.1.parameters));
-                if (definitions.iter()).any(|it| self.is_tainted(&it.1.body, &active, tainted)) {
-                    tainted.extend(definitions.iter().map(|it| it.0));
+                let mut taint = self.find_taint(arguments.iter(), &active, caller);
+                if taint > Taint::Clean && !self.can_capture(&callee, &active) {
+                    taint = Taint::Clean;
                 }
+                *id = self.separate_callee(*id, taint, caller.group, &active, node.span)?;
+            }
+            ExprKind::Lambda(parameters, _) => caller.set_taint(parameters.iter(), Taint::Clones),
+            ExprKind::Let(definitions, _) => {
+                let parameters = definitions.iter().flat_map(|it| &it.1.parameters);
+                caller.set_taint(parameters, Taint::Clones);
+                let taint =
+                    self.find_taint(definitions.iter().map(|it| &it.1.body), &active, caller);
+                caller.set_taint(definitions.iter().map(|it| &it.0), taint);
             }
             _ => {}
         }
@@ -99,49 +124,58 @@ impl Separator<'_, '_> {
             if is_call && self.is_capturing_operator(child, &active) {
                 self.protect_operator(child, &active);
             }
-            grow_stack(|| self.separate_node(child, &active, tainted))?;
+            grow_stack(|| self.separate_node(child, &active, caller))?;
         }
         Ok(())
     }
 
-    /// Returns the definition that replaces the callee `id`. `is_exposed` tells whether that may
-    /// capture a variable of an argument.
+    /// Returns the definition that replaces the callee `id` of a caller in `group`. `taint` tells what
+    /// the callee may capture of its arguments.
     fn separate_callee(
         &mut self,
         mut id: DefinitionId,
-        is_exposed: bool,
+        taint: Taint,
+        mut group: usize,
         active: &[usize],
         span: Span,
     ) -> Result<DefinitionId> {
         let entered = self.list_entered_instances(id, active);
-        if is_exposed || (entered.iter()).any(|&it| self.uses.is_reentrant(self.resolver, id, it)) {
+        if taint > Taint::Clean
+            || (entered.iter()).any(|&it| self.uses.is_reentrant(self.resolver, id, it))
+        {
             id = copy_instances(self.resolver, id, &entered, span)?;
         }
-        if !is_exposed {
+        if taint == Taint::Clean {
             if self.visited.insert(id) {
-                self.separate_definition(id, HashSet::new())?;
+                self.separate_definition(id, Caller::default())?;
             }
             return Ok(id);
         }
-        if let Some(&clone) = self.pending_clones.get(&id) {
+        if taint == Taint::Clones {
+            self.last_group += 1;
+            group = self.last_group;
+        }
+        if let Some(&clone) = (self.clones.get(&(id, group))).or(self.pending_clones.get(&id)) {
             return Ok(clone);
         }
         let clone = clone_definition(self.resolver, id, span)?;
+        let mut caller = Caller {
+            group,
+            ..Caller::default()
+        };
         let parameters = &self.resolver.specification.definitions[id].parameters;
+        caller.set_taint(parameters.iter(), Taint::Variables);
+        self.clones.insert((id, group), clone);
         self.pending_clones.insert(id, clone);
-        self.separate_definition(clone, parameters.iter().copied().collect())?;
+        self.separate_definition(clone, caller)?;
         self.pending_clones.remove(&id);
         Ok(clone)
     }
 
-    fn separate_definition(
-        &mut self,
-        id: DefinitionId,
-        mut tainted: HashSet<LocalId>,
-    ) -> Result<()> {
+    fn separate_definition(&mut self, id: DefinitionId, mut caller: Caller) -> Result<()> {
         let mut body = self.resolver.specification.definitions[id].body.clone();
         let active = self.list_entered_instances(id, &[]);
-        grow_stack(|| self.separate_node(&mut body, &active, &mut tainted))?;
+        grow_stack(|| self.separate_node(&mut body, &active, &mut caller))?;
         self.new_bodies.push((id, body));
         Ok(())
     }
@@ -230,13 +264,38 @@ impl Separator<'_, '_> {
         matches!(argument.kind, ExprKind::Lambda(..)) && self.can_capture(argument, active)
     }
 
-    /// Whether `node` may hold a variable of a foreign instance.
-    fn is_tainted(&mut self, node: &Expr, active: &[usize], tainted: &HashSet<LocalId>) -> bool {
-        let uses = self.uses.collect_uses(self.resolver, node);
-        uses.variables.iter().any(|&it| self.is_foreign(it, active))
-            || node.contains_node(
-                &|it| matches!(it.kind, ExprKind::Local(local, _) if tainted.contains(&local)),
-            )
+    /// Returns the greatest taint of `nodes`.
+    fn find_taint<'e>(
+        &mut self,
+        nodes: impl Iterator<Item = &'e Expr>,
+        active: &[usize],
+        caller: &Caller,
+    ) -> Taint {
+        let mut taint = Taint::Clean;
+        for node in nodes {
+            let uses = self.uses.collect_uses(self.resolver, node);
+            let has_foreign =
+                |set: &HashSet<usize>| set.iter().any(|&it| self.is_foreign(it, active));
+            let has_local = |least| {
+                node.contains_node(&|it| {
+                    matches!(it.kind, ExprKind::Local(local, _) if caller.taints.get(&local) >= Some(&least))
+                })
+            };
+            let has_variables = has_foreign(&uses.variables);
+            if has_variables && has_foreign(&uses.binders) || has_local(Taint::Clones) {
+                return Taint::Clones;
+            }
+            if has_variables || has_local(Taint::Variables) {
+                taint = Taint::Variables;
+            }
+        }
+        taint
+    }
+}
+
+impl Caller {
+    fn set_taint<'l>(&mut self, locals: impl Iterator<Item = &'l LocalId>, taint: Taint) {
+        self.taints.extend(locals.map(|&local| (local, taint)));
     }
 }
 

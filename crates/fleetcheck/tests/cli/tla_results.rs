@@ -374,6 +374,32 @@ fn fairness_is_compared_under_the_translator_option_nof() {
     assert_edit_warns(text, "(* --", "(* PlusCal options (nof) --");
 }
 
+#[test]
+fn a_tail_call_gives_a_warning_only_after_an_edit() {
+    let text = include_str!("../fixtures/tail_calls.tla");
+    assert_edit_warns(text, "call Retry(n)", "call Retry(n + 1)");
+}
+
+/// The translator applies the first spelling of each pair as `wf`, and not the second.
+#[test]
+fn translator_options_are_read_as_the_translator_does() {
+    for (applied, ignored) in [
+        ("PlusCal: options (wf)", "MyPlusCal options (wf)"),
+        ("PlusCal options (wf, nof)", "PlusCal options (nof, wf)"),
+        (
+            "PlusCal options (wf)",
+            "PlusCal options follow. PlusCal options (wf)",
+        ),
+    ] {
+        let text = include_str!("../fixtures/tail_calls.tla");
+        assert_edit_warns(
+            &text.replace("PlusCal options (wf)", applied),
+            applied,
+            ignored,
+        );
+    }
+}
+
 /// After this edit, the translator adds a label before the loop.
 #[test]
 fn a_missing_generated_label_gives_a_warning() {

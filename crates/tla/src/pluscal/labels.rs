@@ -52,31 +52,56 @@ impl<'a> Labeler<'a> {
             {
                 targets.extend(self.list_targets(next));
             }
+            // For a `with`, the translator considers only the assignments before the block.
+            let earlier = match statement.kind {
+                With(_) => &assigned_before_block,
+                _ => &*assigned,
+            };
             if statement.label.is_some()
                 || matches!(statement.kind, While(_) | Loop)
-                // The translator does this even if a label lies in between.
-                || matches!(statement.kind, With(_)) && !targets.is_disjoint(&assigned_before_block)
-                || !continues_call && (needs_label || !targets.is_disjoint(assigned))
+                || !continues_call && (needs_label || !targets.is_disjoint(earlier))
             {
                 self.required.insert(id);
                 assigned.clear();
                 has_step_boundary = true;
             }
             follows_call = matches!(statement.kind, Call(_));
-            needs_label = matches!(statement.kind, Call(_) | Return | Goto(_));
-            let initial = assigned.clone();
-            for inner in &statement.blocks {
-                let mut branch = initial.clone();
-                let has_boundary = grow_stack(|| self.label_block(inner, &mut branch));
-                if let If(_) | Either | With(_) = statement.kind {
-                    needs_label |= has_boundary;
-                    assigned.extend(branch);
+            needs_label = (self.list_leaves(statement).iter())
+                .any(|it| matches!(it.kind, Call(_) | Return | Goto(_)));
+            match statement.kind {
+                // The translator forgets the earlier assignments here.
+                With(_) => assigned.clear(),
+                If(_) | Either => {
+                    let initial = std::mem::take(assigned);
+                    for inner in &statement.blocks {
+                        let mut branch = initial.clone();
+                        needs_label |= grow_stack(|| self.label_block(inner, &mut branch));
+                        assigned.extend(branch);
+                    }
                 }
+                While(_) | Loop => {
+                    grow_stack(|| self.label_block(&statement.blocks[0], &mut Assigned::new()));
+                }
+                _ => {}
             }
             assigned.extend(targets);
             has_step_boundary |= needs_label;
         }
         has_step_boundary
+    }
+
+    /// Lists `statement` or, since a `with` has no label in it, the simple statements within that.
+    fn list_leaves(&self, statement: &'a Statement) -> Vec<&'a Statement> {
+        if !matches!(statement.kind, StatementKind::With(_)) {
+            return vec![statement];
+        }
+        let (mut pending, mut leaves) = (vec![statement], Vec::new());
+        while let Some(node) = pending.pop() {
+            let children = node.blocks.iter().flatten();
+            pending.extend(children.map(|&id| &self.algorithm.statements[id]));
+            leaves.extend(node.blocks.is_empty().then_some(node));
+        }
+        leaves
     }
 
     /// Lists the variables that `statement` assigns, apart from those in a block that can have labels.
@@ -103,17 +128,9 @@ impl<'a> Labeler<'a> {
                 .into_iter()
                 .flat_map(list_variables)
                 .collect(),
-            StatementKind::With(_) => {
-                let (mut pending, mut targets) = (statement.blocks.concat(), Assigned::new());
-                while let Some(id) = pending.pop() {
-                    let inner = &self.algorithm.statements[id];
-                    pending.extend(inner.blocks.concat());
-                    if inner.blocks.is_empty() {
-                        targets.extend(self.list_targets(inner));
-                    }
-                }
-                targets
-            }
+            StatementKind::With(_) => (self.list_leaves(statement).into_iter())
+                .flat_map(|it| self.list_targets(it))
+                .collect(),
             _ => Assigned::new(),
         }
     }

@@ -105,15 +105,25 @@ fn compare_algorithm(file_text: &str, translation: &str) -> Option<String> {
     ))
 }
 
-/// Lists the words in the translator's `PlusCal options (...)` statement.
+/// Lists the options after the first occurrence of the words `PlusCal options`. Of several options for
+/// fairness, the translator applies the first.
 fn list_options(file_text: &str) -> Vec<&str> {
-    let mut parts = (file_text.split("PlusCal").skip(1))
-        .filter_map(|it| it.trim_start().strip_prefix("options"));
-    let options = parts.find_map(|it| it.trim_start().strip_prefix('(')?.split(')').next());
-    Vec::from_iter(
-        options
-            .unwrap_or_default()
-            .split(|it: char| !it.is_alphanumeric() && it != '_')
-            .filter(|it| !it.is_empty()),
-    )
+    let is_separator = |it: char| !it.is_alphanumeric() && it != '_';
+    let words = file_text.split(is_separator).filter(|it| !it.is_empty());
+    let keyword = (words.tuple_windows()).find(|&it| it == ("PlusCal", "options"));
+    let list = keyword.and_then(|(_, word)| {
+        let end = word.as_ptr().addr() - file_text.as_ptr().addr() + word.len();
+        file_text[end..]
+            .trim_start()
+            .strip_prefix('(')?
+            .split(')')
+            .next()
+    });
+    let mut has_fairness = false;
+    (list.unwrap_or_default().split(is_separator))
+        .filter(|it| match *it {
+            "wf" | "sf" | "wfNext" | "nof" => !std::mem::replace(&mut has_fairness, true),
+            word => !word.is_empty(),
+        })
+        .collect()
 }

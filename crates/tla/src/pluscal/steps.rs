@@ -166,10 +166,12 @@ impl<'a> Traversal<'a> {
             match (self.count_conjuncts(statement, conjuncts), next_label) {
                 (Some(count), _) => conjuncts = &conjuncts[count..],
                 (None, Some(label)) => {
-                    let StatementKind::Goto(name) = &statement.kind else {
-                        return Err(span);
+                    return match &statement.kind {
+                        StatementKind::Goto(name) => self.compare_goto(label, statement, name),
+                        // A procedure that ends by calling itself may change only `pc`.
+                        StatementKind::Call(call) => self.compare_call(statement, call, conjuncts),
+                        _ => Err(span),
                     };
-                    return self.compare_goto(label, statement, name);
                 }
                 (None, None) => {
                     let (first, rest) = conjuncts.split_first().ok_or(span)?;

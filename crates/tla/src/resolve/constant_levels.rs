@@ -6,7 +6,10 @@ use std::rc::Rc;
 
 use super::Resolver;
 use crate::limits::grow_stack;
-use crate::{Builtin, DefinitionId, Diagnostic, Expr, ExprKind, LocalId, Named, Result, Span};
+use crate::rewrite::find_alias;
+use crate::{
+    Builtin, Definition, DefinitionId, Diagnostic, Expr, ExprKind, LocalId, Named, Result, Span,
+};
 
 /// What the level of an expression depends on.
 #[derive(Clone, Default)]
@@ -68,6 +71,8 @@ struct Summary {
     parameters: Vec<LocalId>,
     result: Dependence,
     constraints: Constraints,
+    /// Whether the argument is only the name of an operator parameter.
+    is_forwarded: bool,
 }
 
 impl Summary {
@@ -118,16 +123,39 @@ fn is_nonconstant_builtin(builtin: Builtin) -> bool {
     )
 }
 
-/// Whether `body` has an action or a temporal operator outside its arguments and `LET` definitions.
-pub fn has_nonconstant_operator(body: &Expr) -> bool {
-    let mut is_found = false;
-    match &body.kind {
-        ExprKind::Builtin(builtin, _) if is_nonconstant_builtin(*builtin) => is_found = true,
-        ExprKind::Let(_, inner) => is_found = has_nonconstant_operator(inner),
-        ExprKind::Call(..) | ExprKind::Local(..) => {}
-        _ => body.visit_children(|child| is_found |= has_nonconstant_operator(child)),
+/// Returns the `operands` that decide the level of `builtin`. TLC's standard modules define some
+/// operators without their operands.
+fn select_level_operands<T>(builtin: Builtin, operands: &[T]) -> &[T] {
+    match builtin {
+        Builtin::Print => &operands[1..],
+        Builtin::Assert => &operands[..1],
+        Builtin::Multiply => &[],
+        _ => operands,
     }
-    is_found
+}
+
+/// Whether `body` has an action or a temporal operator outside its `LET` definitions and the arguments
+/// of operators that are not native.
+pub fn has_nonconstant_operator(body: &Expr, definitions: &[Definition]) -> bool {
+    let test = |it: &Expr| has_nonconstant_operator(it, definitions);
+    match &body.kind {
+        ExprKind::Builtin(builtin, operands) => {
+            is_nonconstant_builtin(*builtin)
+                || select_level_operands(*builtin, operands).iter().any(test)
+        }
+        ExprKind::Call(id, arguments) => matches!(
+            find_alias(&definitions[*id], true),
+            Some(ExprKind::Builtin(builtin, operands)) if operands.len() == arguments.len()
+                && select_level_operands(builtin, arguments).iter().any(test)
+        ),
+        ExprKind::Let(_, inner) => test(inner),
+        ExprKind::Local(..) => false,
+        _ => {
+            let mut is_found = false;
+            body.visit_children(|child| is_found |= test(child));
+            is_found
+        }
+    }
 }
 
 impl Analyzer<'_, '_> {
@@ -156,6 +184,7 @@ impl Analyzer<'_, '_> {
             parameters: parameters.to_vec(),
             result,
             constraints,
+            is_forwarded: false,
         })
     }
 
@@ -175,7 +204,11 @@ impl Analyzer<'_, '_> {
             return grow_stack(|| self.analyze_expression(body, constraints));
         }
         let operands = children.iter().map(|child| match &child.kind {
-            ExprKind::Lambda(parameters, body) => self.summarize_operator(parameters, body),
+            ExprKind::Lambda(parameters, body) => Ok(Summary {
+                is_forwarded: body.span == child.span
+                    && matches!(body.kind, ExprKind::Local(it, _) if !self.let_definitions.contains_key(&it)),
+                ..self.summarize_operator(parameters, body)?
+            }),
             _ => self.summarize_operator(&[], child),
         });
         let operands = operands.collect::<Result<Vec<_>>>()?;
@@ -198,10 +231,10 @@ impl Analyzer<'_, '_> {
                 }
             }
             ExprKind::Variable(_) => result.is_variable = true,
-            // The standard module's definitions of these omit an operand.
-            ExprKind::Builtin(Builtin::Print, _) => used_operands = &operands[1..],
-            ExprKind::Builtin(Builtin::Assert, _) => used_operands = &operands[..1],
-            ExprKind::Builtin(builtin, _) => result.is_variable = is_nonconstant_builtin(builtin),
+            ExprKind::Builtin(builtin, _) => {
+                result.is_variable = is_nonconstant_builtin(builtin);
+                used_operands = select_level_operands(builtin, &operands);
+            }
             _ => {}
         }
         for operand in used_operands {
@@ -220,13 +253,19 @@ impl Analyzer<'_, '_> {
     ) -> Result<Dependence> {
         let values = Vec::from_iter(arguments.iter().map(Summary::get_free_dependence));
         self.check_arguments(callee, &values, span, constraints)?;
+        constraints.add_applications(callee, &values);
         let substitute = |it: &Dependence| it.substitute_arguments(&callee.parameters, &values);
         for (&parameter, argument) in callee.parameters.iter().zip(arguments) {
             let inner_values = (0..argument.parameters.len()).map(|index| {
                 let value = callee.constraints.applications.get(&(parameter, index));
                 value.map(substitute).unwrap_or_default()
             });
-            self.check_arguments(argument, &Vec::from_iter(inner_values), span, constraints)?;
+            let inner_values = Vec::from_iter(inner_values);
+            self.check_arguments(argument, &inner_values, span, constraints)?;
+            // TLC does not follow the parameters of another operator argument.
+            if argument.is_forwarded {
+                constraints.add_applications(argument, &inner_values);
+            }
         }
         Ok(substitute(&callee.result))
     }
@@ -239,7 +278,6 @@ impl Analyzer<'_, '_> {
         span: Span,
         constraints: &mut Constraints,
     ) -> Result<()> {
-        constraints.add_applications(callee, values);
         for (parameter, value) in callee.parameters.iter().zip(values) {
             if let Some(&constant) = callee.constraints.constants.get(parameter) {
                 self.require_constant(value, constant, span, constraints)?;

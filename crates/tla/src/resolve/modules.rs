@@ -121,6 +121,7 @@ fn resolve_module<'a>(
     scope.has_parameters = has_parameters(resolver, module);
     let mut builder = ModuleBuilder {
         resolver,
+        is_instantiated: instantiation.is_instance_of(module),
         instantiation,
         replacements,
         units: &module.units,
@@ -143,6 +144,8 @@ fn resolve_module<'a>(
 struct ModuleBuilder<'a, 'b> {
     resolver: &'b mut Resolver<'a>,
     instantiation: &'b mut Instantiation<'a>,
+    /// Whether the `INSTANCE` names this module, and not one that extends it.
+    is_instantiated: bool,
     /// The built-in definitions that replace those of a standard or community module.
     replacements: Option<&'b Scope<'a>>,
     units: &'a [Unit],
@@ -277,8 +280,8 @@ impl<'a> ModuleBuilder<'a, '_> {
             let is_self = |it: &Expr| matches!(it.kind, ExprKind::Call(callee, _) if callee == id);
             self.resolver.specification.definitions[id].is_recursive |=
                 definition.is_function && body.contains_node(&is_self);
-            self.instantiation.is_nonconstant |=
-                !definition.is_local && has_nonconstant_operator(&body);
+            self.instantiation.is_nonconstant |= (!definition.is_local || self.is_instantiated)
+                && has_nonconstant_operator(&body, &self.resolver.specification.definitions);
             self.resolver.set_body(id, parameters, body);
         }
         late_binding.map_or(Ok(()), |it| {

@@ -164,10 +164,14 @@ impl Elections {
         if log.history.get_last_log_id() != own.last_log_id {
             return None;
         }
+        let config = &self.replica.config;
+        let removed_nodes = config.read_removed_nodes().unwrap_or_default();
+        let listed_nodes = (config.iter_nodes()).filter(|(id, _)| !removed_nodes.contains(id));
         let mut poll = VoterPoll {
             candidate: self.replica.node_id,
             voter_sets: membership.get_joint_config().clone(),
             nodes: membership.nodes().map(|(&id, _)| id).collect(),
+            listed_node_count: listed_nodes.count(),
             generation: membership.generation.clone(),
             eligible_nodes: self.replica.config.voters.select_nodes(membership.nodes()),
             positions: BTreeMap::from([(self.replica.node_id, own)]),

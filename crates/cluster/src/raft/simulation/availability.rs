@@ -364,7 +364,7 @@ fn a_leader_whose_large_messages_to_the_workers_are_lost_hands_over() {
     world.observations.borrow().members[&0].set_connected_workers(vec![3, 4, 5]);
     world.wait_for_recovery();
     assert_eq!(world.find_leader(), 0);
-    world.observations.borrow_mut().next_model = " ".repeat(5000);
+    world.observations.borrow_mut().next_model = " ".repeat(50_000);
     world.advance_time(FAILOVER_TIMEOUT);
     assert_ne!(world.find_leader(), 0);
     world.wait_for_new_runs();

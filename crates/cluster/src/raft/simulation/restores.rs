@@ -1,11 +1,12 @@
 //! Restores from a backup, second formations, and old disks from before either.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use fleetcheck_testkit::seeds::check_seeds;
 
-use super::{World, count_voters, format_host};
+use super::{World, count_voters, create_node, format_host};
 use crate::config::{CLUSTER_FILE_NAME, ClusterConfig, Role, VoterPolicy};
 use crate::raft::backup::get_marker_path;
 use crate::raft::import::list_markers;
@@ -486,4 +487,56 @@ fn one_late_node_does_not_end_a_second_formation() {
     world.advance_time(Duration::from_secs(20));
     assert_eq!(world.observations.borrow().replaced_nodes, [0; 0]);
     assert!(world.find_leader() < 2);
+}
+
+/// The three voters of 9 nodes return with logs from after an addition that a restore has undone, and
+/// with the restored cluster file. The workers start `worker_delay` after them.
+fn check_old_voters(added_role: Role, worker_delay: Duration) {
+    let mut world = World::with_nodes(9, VoterPolicy::Coordinators);
+    world.wait_for_recovery();
+    world.pause_clients();
+    let (backup, config) = (world.copy_log(4), world.get_config());
+    let acknowledged = world.observations.borrow().acknowledged.clone();
+    world.observations.borrow_mut().pending_nodes = [(9, create_node(9, added_role))].into();
+    world.resume_clients();
+    world.pause_clients();
+    wait_for_cluster_files(&mut world, 10);
+    let old_logs = world.copy_logs();
+
+    world.kill_node(9);
+    world.old_logs.pop();
+    world.observations.borrow_mut().members.remove(&9);
+    for node in 0..9 {
+        std::fs::write(
+            get_file_path(&world, node),
+            toml::to_string(&config).unwrap(),
+        )
+        .unwrap();
+    }
+    std::fs::remove_file(get_marker_path(&world.get_log_path(4))).unwrap();
+    world.observations.borrow_mut().config = Some(config);
+    world.observations.borrow_mut().acknowledged = acknowledged;
+    world.restore_backup(4, backup, Duration::ZERO);
+    world.resume_clients();
+    world.pause_clients();
+
+    (3..9).for_each(|node| world.simulation.crash(format_host(node)));
+    (0..3).for_each(|node| world.restart_node(node, old_logs[node as usize].clone()));
+    world.advance_time(worker_delay);
+    (3..9).for_each(|node| world.restart_node(node, world.copy_log(node)));
+    world.advance_time(Duration::from_secs(40));
+    let replaced_nodes = world.observations.borrow().replaced_nodes.clone();
+    assert_eq!(BTreeSet::from_iter(replaced_nodes), [0, 1, 2].into());
+    world.resume_clients();
+}
+
+#[test]
+fn old_voters_with_a_discarded_generation_defer_to_the_restored_workers() {
+    check_old_voters(Role::Worker, Duration::ZERO);
+    check_old_voters(Role::Coordinator, Duration::ZERO);
+}
+
+#[test]
+fn old_voters_with_a_discarded_generation_wait_for_late_workers() {
+    check_old_voters(Role::Worker, Duration::from_secs(40));
 }

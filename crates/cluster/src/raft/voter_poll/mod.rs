@@ -76,6 +76,8 @@ pub struct VoterPoll {
     pub voter_sets: Vec<BTreeSet<NodeId>>,
     /// Voters and learners. A third of them may have an old disk.
     pub nodes: BTreeSet<NodeId>,
+    /// The nodes of the cluster file, without the removed ones.
+    pub listed_node_count: usize,
     /// The generation of `nodes`.
     pub generation: Generation,
     /// The nodes that the voter policy lets vote, once they have caught up.
@@ -263,6 +265,8 @@ impl VoterPoll {
                 });
             }
             return match poll.decide() {
+                Decision::Elect => Decision::Elect,
+                _ if self.is_generation_discarded() => self.defer_to_restored_log(),
                 Decision::Wait(_) if self.positions[&node].has_discarded(&self.generation) => {
                     Decision::Wait(WaitCause::OutdatedLeader)
                 }
@@ -301,6 +305,22 @@ impl VoterPoll {
         Decision::Replace(Vec::from_iter(
             nodes.filter(|node| self.is_voter(*node) && !supporters.contains(node)),
         ))
+    }
+
+    /// More than a third of the nodes have discarded the candidate's generation, so its disk is the old one.
+    /// They may have no vote, and then campaign only on request.
+    fn defer_to_restored_log(&self) -> Decision {
+        let settled = &self.get_own_position().generations.settled;
+        let restored = (self.positions.iter().rev())
+            .filter(|(_, position)| position.has_discarded(&self.generation));
+        match restored.max_by_key(|(_, position)| (position.may_lead, position.last_log_id)) {
+            Some((&node, position))
+                if position.leader.is_none() && !position.has_discarded(settled) =>
+            {
+                Decision::Defer(node)
+            }
+            _ => Decision::Wait(WaitCause::OutdatedLeader),
+        }
     }
 
     fn defer_to_longer_log(&self) -> Option<Decision> {
@@ -445,6 +465,10 @@ impl VoterPoll {
 
     /// A third of all nodes may be most of the voters. Only the learners then hold the last commits.
     fn covers_old_voters(&self) -> bool {
+        // An old disk from before a restore has an unsettled change too, if its file is the restored one.
+        if self.is_change_interrupted() && self.positions.len() <= self.listed_node_count / 3 {
+            return false;
+        }
         let max_old_count = self.nodes.len() / 3;
         let is_current = |voters| self.meets_every_majority(voters, max_old_count);
         self.voter_sets.iter().all(is_current)

@@ -8,8 +8,7 @@
 - **Fix:** A depth-first search lets any rule take the steps of the first blocked rule, and unnamed rules those of later
   ones. Reaching its limit is undecided. A second search lets any rule take any blocked step.
 - **Later:** [Checksums of the states](fixlast-replay-harmless-after-pause.md) replaced both searches.
-- **Not changed:** A blocked prefix is not tested for a deadlock that the schedule does not claim. That was tried, and made a
-  tightened guard give 1 where the manual and three tests have `not-applicable`. `check` reports the deadlock.
+- **Also later:** [A blocked prefix is tested for a deadlock](commands3-replay-passes-deadlocked-path.md).
 - **Test:** In `edited_models`: `step_that_moves_*`, `moved_step_*`, `blocked_schedule_*` and `rules_that_exchange_*`.
 - **Cost:** A blocked replay runs up to 210,000 more steps, and a fix that blocks many steps of one rule in a large model can
   be undecided. None of the 8 blocked schedules among 37 of the model library is, and each takes about 0.1 s or less.

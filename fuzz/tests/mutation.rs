@@ -59,7 +59,7 @@ fn a_mutated_schedule_is_refused_or_has_an_outcome() {
     let fixed_model = Target {
         generate_input: |_| {
             let model = r#"var x: 0..3; startstate x := 0 end;
-                rule "increment" x < 2 ==> x := x + 1 end; invariant "bound" x < 3;"#;
+                rule "increment" x < 2 ==> x := x + 1 end; invariant "bound" x < 3; terminal x = 2;"#;
             format!("{}\0{model}", include_str!("counter_schedule.json")).into()
         },
         ..SCHEDULE

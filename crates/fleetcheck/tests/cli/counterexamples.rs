@@ -53,7 +53,11 @@ fn assert_printed_commands_replay(sandbox: &Sandbox, stdout: &str) {
 #[test]
 fn replay_names_the_first_step_that_no_longer_applies() {
     let sandbox = create_violation();
-    sandbox.write_file("corrected.m", COUNTER.replace("count < LIMIT", "count < 4"));
+    let corrected = COUNTER.replace("count < LIMIT", "count < 4");
+    sandbox.write_file(
+        "corrected.m",
+        corrected.replace("count = LIMIT", "count = 4"),
+    );
     let output = sandbox.run_command("replay corrected.m schedule.json", 0);
     assert_contains(output.get_first_line(), "step 5");
     let replay = sandbox

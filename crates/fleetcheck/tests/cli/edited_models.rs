@@ -36,7 +36,9 @@ fn equal_rules_under_different_aliases_are_told_apart() {
     for (rule, values) in [(indexed_rule, ["0", "1"]), (rule, ["a", "b"])] {
         let [first, second] = values.map(|value| format!("alias n: {value} do {rule} end;\n"));
         let (rules, swapped) = (format!("{first}{second}"), format!("{second}{first}"));
-        let sandbox = Sandbox::new(format!("{COUNTERS}{rules}invariant \"once\" b <= 1;"));
+        let sandbox = Sandbox::new(format!(
+            "{COUNTERS}{rules}invariant \"once\" b <= 1; terminal true;"
+        ));
         let edited_copy = second.replace("< LIMIT", "!= LIMIT");
         let edits = [
             ("LIMIT: 2", "LIMIT: 1", "not-applicable"),

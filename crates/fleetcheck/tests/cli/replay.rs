@@ -64,7 +64,8 @@ fn a_name_that_does_not_resolve_is_undecided() {
     ] {
         assert_eq!(replay_edit(&sandbox, edits, "", 3)["outcome"], "undecided");
     }
-    let report = replay_edit(&sandbox, &[blocked], "--data-dir elsewhere", 0);
+    let terminal = ("invariant", "terminal x = 1; invariant");
+    let report = replay_edit(&sandbox, &[blocked, terminal], "--data-dir elsewhere", 0);
     assert_contains(report["message"].as_str().unwrap(), "`x < 1` is false");
 }
 
@@ -224,5 +225,45 @@ fn a_deadlock_is_not_gone_if_its_only_exit_fails() {
         if exit_code == 1 {
             assert_eq!(report["violation"]["trace"][3]["rule"], "leave");
         }
+    }
+}
+
+#[test]
+fn a_guard_that_blocks_a_step_may_cause_another_violation() {
+    let model = r#"var x: 0..3; is_odd: boolean; startstate "init" x := 0; is_odd := false; end;
+        rule "add" x < 3 ==> x := x + 1; end; rule "reset" x = 3 ==> x := 0; end;
+        invariant "small" x < 3;"#;
+    let sandbox = create_schedule(model);
+    let tick = r#"rule "tick" is_odd := !is_odd; end;"#;
+    for (addition, options, expected_kind) in [
+        (String::new(), "", json!("deadlock")),
+        (String::new(), "--deadlock off", Value::Null),
+        (tick.to_owned(), "", Value::Null),
+        (format!("{tick} liveness x = 0;"), "", json!("liveness")),
+        (
+            format!("{tick} liveness x = 2 leadsto x = 0;"),
+            "",
+            json!("liveness"),
+        ),
+        (
+            format!("{tick} liveness x = 0;"),
+            "--skip-liveness",
+            Value::Null,
+        ),
+    ] {
+        sandbox.write_file(
+            "model.m",
+            model.replace("x < 3 ==>", "x < 2 ==>") + &addition,
+        );
+        let exit_code = i32::from(!expected_kind.is_null());
+        let output = sandbox.run_command(
+            &format!("replay model.m schedule.json --json {options}"),
+            exit_code,
+        );
+        assert_eq!(
+            output.parse_json()["violation"]["kind"],
+            expected_kind,
+            "{addition}"
+        );
     }
 }

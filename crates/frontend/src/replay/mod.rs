@@ -34,7 +34,7 @@ pub enum ReplayStatus {
     Reproduced,
     /// It does not, but the path violates something else.
     OtherViolation,
-    /// Every name resolves, and a guard or an assumption blocks a step.
+    /// Every name resolves, a guard or an assumption blocks a step, and the steps before it have no violation.
     NotApplicable,
     /// Every step applies, and the path has no violation of any kind.
     Gone,
@@ -229,12 +229,11 @@ fn run_schedule<I: Interpreter>(
         .and_then(|()| close_loop(walk, cycle));
     let loop_start = match result {
         Ok(loop_start) => loop_start,
-        // The claimed violation may already hold where the path is blocked.
+        // The claimed violation, or another one, may hold where the path is blocked.
         Err(Halt::Blocked(_)) => walk.path.get_length(),
         Err(halt) => return Err(halt),
     };
     let unfairness = check_claim(walk, loop_start, options)?;
-    result?;
     check_deadlock(walk, options.deadlock)?;
     if options.checks_liveness && walk.other_finding.is_none() {
         let indexes = 0..walk.interpreter.get_properties().len();
@@ -242,7 +241,7 @@ fn run_schedule<I: Interpreter>(
         check_lasso(walk, loop_start, &others)?;
         check_goals(walk, &others, options)?;
     }
-    Ok(unfairness)
+    result.map(|_| unfairness)
 }
 
 /// Checks the end of `walk` for the claimed violation. Returns why its loop is not fair, if it is not.

@@ -143,6 +143,23 @@ fn the_interpreter_confirms_a_goal_that_a_large_region_lacks() {
     assert_contains(detail, "(20000 explored)");
 }
 
+/// Each step of the cycle takes the interpreter about 0.1 s, so 5,000 of them exceed the deadline.
+#[test]
+fn the_interpreter_does_not_repeat_a_slow_cycle() {
+    let sandbox = Sandbox::new(
+        "var count: 0 .. 15000; is_done: boolean; turn: 0 .. 1;
+        startstate begin count := 0; is_done := false; turn := 0; end;
+        rule count < 15000 ==> begin count := count + 1; end;
+        rule count = 15000 ==> var sum: 0 .. 6; begin
+          sum := 0;
+          for i: 1 .. 1000 do for j: 1 .. 1000 do sum := (sum + i + j) % 7; end; end;
+          turn := (turn + 1 + 2 * sum) % 2;
+        end;
+        liveness is_done;",
+    );
+    sandbox.check_model("--threads 1 --memory-limit 500MiB --deadline 120s", 1);
+}
+
 /// Returns the detail of the violation of a model with 24 bits, which `statement` changes.
 fn describe_stranded_bits(statement: &str) -> String {
     let sandbox = Sandbox::new(format!(

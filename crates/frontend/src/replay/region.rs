@@ -1,10 +1,13 @@
 //! Searches the states that one state leads to for the goals of "stays possible" properties.
 
+use std::hash::BuildHasher;
+
 use indexmap::IndexSet;
+use itertools::Itertools;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::checks::Decided;
 use crate::{Effect, EvaluationError, Form, Interpreter};
@@ -15,6 +18,8 @@ const MAX_FIRING_COUNT: usize = 2_000_000;
 /// The bounds of the walk that precedes [`explore_final_region`].
 const MAX_WALK_LENGTH: usize = 20_000;
 const MAX_WALK_FIRING_COUNT: usize = MAX_FIRING_COUNT / 8;
+/// The search has evaluated each state once, and a rule may be slow.
+const MAX_VISIT_COUNT: u8 = 3;
 
 pub(crate) struct StateSet<I: Interpreter>(IndexSet<I::PackedState, FxBuildHasher>);
 
@@ -96,8 +101,17 @@ pub(crate) fn explore_final_region<I: Interpreter>(
 ) -> Decided<Region<I>> {
     let mut random = SmallRng::seed_from_u64(0);
     let (mut state, mut firing_count) = (origin.clone(), 0);
+    // By the hash of a state. A collision only changes the walk.
+    let mut visit_counts = FxHashMap::<u64, u8>::default();
     for _ in 0..MAX_WALK_LENGTH {
-        if firing_count > MAX_WALK_FIRING_COUNT || is_goal_met(interpreter, property, &state)? {
+        let visit_count = visit_counts
+            .entry(FxBuildHasher.hash_one(&state))
+            .or_default();
+        *visit_count += 1;
+        if *visit_count > MAX_VISIT_COUNT
+            || firing_count > MAX_WALK_FIRING_COUNT
+            || is_goal_met(interpreter, property, &state)?
+        {
             break;
         }
         let mut successors = Vec::new();
@@ -105,7 +119,8 @@ pub(crate) fn explore_final_region<I: Interpreter>(
             successors.extend((successor != state).then_some(successor));
             Ok(())
         })?;
-        match successors.choose(&mut random) {
+        let get_visit_count = |it: &I::State| visit_counts.get(&FxBuildHasher.hash_one(it));
+        match (successors.into_iter().min_set_by_key(get_visit_count)).choose(&mut random) {
             Some(successor) => state.clone_from(successor),
             None => break,
         }

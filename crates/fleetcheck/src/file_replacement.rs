@@ -1,7 +1,8 @@
 //! Replaces a file as a whole, so that a failed write leaves its previous content.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, BufWriter, ErrorKind, Write};
+use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
@@ -18,8 +19,7 @@ pub fn replace_file(
         write(&mut writer).and_then(|()| writer.flush())
     };
     let Some(target) = find_replaceable_target(path) else {
-        // A file descriptor may lead to a file that holds other output.
-        return write_content(&File::options().append(true).create(true).open(path)?);
+        return write_content(&open_stream(path)?);
     };
     let mut builder = tempfile::Builder::new();
     builder.prefix(".fleetcheck-");
@@ -45,6 +45,18 @@ pub fn replace_file(
         }
         Err(failure) => Err(failure.error),
     }
+}
+
+/// Opens a device, a pipe or a file descriptor, whose file may hold other output. Standard output and
+/// standard error keep their offset, so that later writes to them follow.
+fn open_stream(path: &Path) -> io::Result<File> {
+    let get_identity =
+        |metadata: io::Result<Metadata>| metadata.ok().map(|it| (it.dev(), it.ino()));
+    let identity = get_identity(path.metadata());
+    let streams = [io::stdout().as_fd(), io::stderr().as_fd()].map(|it| it.try_clone_to_owned());
+    (streams.into_iter().flatten().map(File::from))
+        .find(|stream| identity.is_some() && get_identity(stream.metadata()) == identity)
+        .map_or_else(|| File::options().append(true).create(true).open(path), Ok)
 }
 
 /// Removes the regular file that `path` leads to or, if its directory forbids that, its content.

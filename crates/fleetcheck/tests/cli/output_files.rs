@@ -183,6 +183,18 @@ fn an_output_to_a_file_descriptor_keeps_what_its_file_holds() {
 }
 
 #[test]
+fn later_output_follows_an_output_to_standard_output() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut log = std::fs::File::create(sandbox.get_path("ci.log")).unwrap();
+    let mut command =
+        sandbox.create_command("check model.m --const LIMIT=6 --schedule-out /dev/stdout");
+    command.stdout(log.try_clone().unwrap()).status().unwrap();
+    std::io::Write::write_all(&mut log, b"later").unwrap();
+    let text = sandbox.read_file("ci.log");
+    assert!(text.ends_with("}\nlater"), "{text}");
+}
+
+#[test]
 fn a_failed_output_does_not_prevent_the_others() {
     let sandbox = Sandbox::new(COUNTER);
     let outputs = "--schedule-out /dev/full --itf-out trace.json --report run.html";

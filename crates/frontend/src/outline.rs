@@ -73,8 +73,9 @@ pub struct Parameter {
     pub domain: Option<Vec<Value>>,
     /// Whether the value names a process. The first such parameter selects the lane of a step.
     pub is_actor: bool,
-    /// Whether an argument may have no value before the step, as `x'`. Its source text then replaces it.
-    pub may_lack_value: bool,
+    /// The source texts of the arguments of a TLA+ action. Such a string stands for an argument that has
+    /// no value before the step, as `x'`.
+    pub argument_texts: Vec<String>,
 }
 
 impl Declaration {

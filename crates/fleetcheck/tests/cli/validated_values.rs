@@ -247,3 +247,28 @@ fn a_boolean_constant_may_have_any_case() {
         );
     }
 }
+
+#[test]
+fn only_an_argument_of_the_logged_step_makes_its_line_invalid() {
+    let sandbox = Sandbox::new("");
+    let body = r"VARIABLES x, y
+Init == x = 0 /\ y = 0
+Put(v) == x' = 1 /\ y' = v
+Echo == x' = 1 /\ Put(x')
+Set(w) == x' = 3 /\ y' = w
+Divide(d) == x > 0 /\ x' = d /\ y' = y
+Next == (\E i \in 1..2 : Put(i)) \/ Echo \/ (LET n == x' IN Set(n)) \/ Divide(6 \div x)";
+    sandbox.write_module("Main", body);
+    sandbox.write_file("Main.cfg", "INIT Init NEXT Next");
+    for (rule, parameter, value, expected_exit_code) in [
+        ("Put", "v", 2, 1),
+        ("Set", "w", 3, 2),
+        ("Set", "w", 4, 1),
+        ("Divide", "d", 0, 1),
+    ] {
+        let line =
+            serde_json::json!({"rule": rule, "parameters": {parameter: 1}, "state": {"y": value}});
+        sandbox.write_file("log.ndjson", format!("{line}\n"));
+        sandbox.run_command("validate Main.tla log.ndjson", expected_exit_code);
+    }
+}

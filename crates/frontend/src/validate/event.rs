@@ -331,15 +331,41 @@ impl<'a> Event<'a> {
         })
     }
 
-    /// Describes a logged parameter that has no value with which the log could be compared.
-    pub fn find_incomparable_parameter(&self, outline: &Outline) -> Option<String> {
+    /// Describes a logged parameter that has no value in an instance which otherwise explains the event
+    /// from `source`.
+    pub fn find_incomparable_parameter<I: Interpreter>(
+        &self,
+        interpreter: &I,
+        source: &I::State,
+    ) -> Option<String> {
+        let outline = interpreter.get_outline();
         (self.actions.iter().filter(|it| !it.is_start)).find_map(|action| {
             let rule = outline.get_action(action.declaration);
-            let mut parameters = action.parameters.iter().map(|it| &rule.parameters[it.0]);
+            let lacks_value = |arguments: &[Value], position: usize| {
+                let mut texts = rule.parameters[position].argument_texts.iter();
+                matches!(arguments.get(position), Some(Value::String(text)) if texts.any(|it| **it == **text))
+            };
+            let find_position = |arguments: &[Value]| {
+                let mut mismatches = action.parameters.iter().filter(|&&(position, pattern)| {
+                    (arguments.get(position)).is_some_and(|it| !pattern.matches_value(it, outline.notation))
+                });
+                let &(position, _) = mismatches.clone().next()?;
+                mismatches.all(|it| lacks_value(arguments, it.0)).then_some(position)
+            };
+            let firings = interpreter.fire_instances(
+                action.declaration,
+                &action.selection,
+                &|arguments| find_position(arguments).is_some(),
+                self.has_rule_name,
+                Some(source),
+            );
+            let firing = firings.iter().find(|firing| {
+                (firing.get_successor()).is_some_and(|it| self.find_difference(interpreter, it).is_none())
+            })?;
             Some(format!(
-                "the parameter {:?} of {:?} has no value before the step, because its argument is primed \
-                 or an operator; log the state instead",
-                parameters.find(|it| it.may_lack_value)?.name,
+                "the parameter {:?} of {:?} has no value before the step, because its argument is primed, \
+                 an operator or a large set; log the state instead",
+                rule.parameters[find_position(&firing.arguments)?].name,
                 rule.name
             ))
         })

@@ -154,10 +154,7 @@ pub(crate) fn validate_log(
             }
         }
         if let Some((index, candidates)) = failure {
-            if let Some((_, Ok(Some(event)))) = batch.list_lines(0..lines.len()).nth(index)
-                && let Some(message) = (event.find_unknown_component(interpreter))
-                    .or_else(|| event.find_incomparable_parameter(interpreter.get_outline()))
-            {
+            if let Some(message) = monitor.event_error {
                 return Err(ValidationError::Line(first_number + index as u64, message));
             }
             report.has_exceeded_max_states = monitor.losses.has_exceeded_max_states;

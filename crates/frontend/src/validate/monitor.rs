@@ -27,6 +27,8 @@ pub(super) struct Monitor<'a, I: Interpreter> {
     states: Costs<I::State>,
     pub losses: Losses,
     pub max_state_count: usize,
+    /// Why the event that no state explains cannot be judged, if it cannot.
+    pub event_error: Option<String>,
 }
 
 /// What has kept a possible state from being tracked.
@@ -66,6 +68,7 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
             states: Costs::default(),
             losses: Losses::default(),
             max_state_count: 0,
+            event_error: None,
         }
     }
 
@@ -115,6 +118,10 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
                 event.find_difference(interpreter, state).is_none()
             });
             if self.states.is_empty() {
+                self.event_error = (event.find_unknown_component(interpreter)).or_else(|| {
+                    (sources.keys())
+                        .find_map(|it| event.find_incomparable_parameter(interpreter, it))
+                });
                 return Err((index, list_candidates(interpreter, event, sources.keys())));
             }
         }

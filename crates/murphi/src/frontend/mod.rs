@@ -186,7 +186,7 @@ fn describe_header(model: &TypedModel, header: &Header) -> Declaration {
         // Another parameter without values lifts the limit on this one's.
         let values = values.take(crate::limits::MAX_INSTANCE_COUNT);
         Parameter {
-            may_lack_value: false,
+            argument_texts: Vec::new(),
             name: variable.name.clone(),
             domain: Some(values.map(|value| schema.describe_scalar(value)).collect()),
             is_actor: model.types.is_scalarset(variable.type_id),

@@ -95,31 +95,27 @@ fn find_constant_locals(definitions: &[Definition]) -> HashSet<LocalId> {
     locals
 }
 
-/// Returns the parameters of actions that may receive a primed expression or an operator.
-fn find_valueless_locals(definitions: &[Definition]) -> HashSet<LocalId> {
-    let mut locals = HashSet::new();
-    // A caller comes after its callee.
-    let actions = definitions.iter().filter(|it| it.level >= Level::Action);
-    let mut pending = actions.map(|it| &it.body).collect_vec();
+/// Maps each parameter of `actions` to the source texts of its arguments.
+fn list_argument_texts(
+    specification: &Specification,
+    actions: &[ActionId],
+) -> HashMap<LocalId, BTreeSet<String>> {
+    let (definitions, actions) = (&specification.definitions, HashSet::<_>::from_iter(actions));
+    let mut texts = HashMap::<_, BTreeSet<_>>::new();
+    let callers = definitions.iter().filter(|it| it.level >= Level::Action);
+    let mut pending = callers.map(|it| &it.body).collect_vec();
     while let Some(node) = pending.pop() {
-        if let ExprKind::Call(id, arguments) = &node.kind {
+        if let ExprKind::Call(id, arguments) = &node.kind
+            && actions.contains(&Some(*id))
+        {
             for (parameter, argument) in definitions[*id].parameters.iter().zip(arguments) {
-                let is_primed = |node: &Expr| match node.kind {
-                    ExprKind::Builtin(Builtin::Prime | Builtin::Unchanged, _) => true,
-                    ExprKind::Call(id, _) => definitions[id].level >= Level::Action,
-                    ExprKind::Local(id, _) => locals.contains(&id),
-                    _ => false,
-                };
-                if matches!(argument.kind, ExprKind::Lambda(..))
-                    || argument.contains_node(&is_primed)
-                {
-                    locals.insert(*parameter);
-                }
+                let text = specification.get_source_line(argument.span);
+                texts.entry(*parameter).or_default().insert(text);
             }
         }
         node.visit_children(|child| pending.push(child));
     }
-    locals
+    texts
 }
 
 fn declare_rules(
@@ -128,7 +124,7 @@ fn declare_rules(
     actions: &[ActionId],
 ) -> Vec<Declaration> {
     let constant_locals = find_constant_locals(&specification.definitions);
-    let valueless_locals = find_valueless_locals(&specification.definitions);
+    let argument_texts = list_argument_texts(specification, actions);
     let declare_rule = |action: &ActionId| {
         let Some(definition) = action.map(|id| &specification.definitions[id]) else {
             return declare_span(specification, "Next", next.span);
@@ -137,7 +133,7 @@ fn declare_rules(
             name: specification.local_names[*local].clone(),
             domain: None,
             is_actor: constant_locals.contains(local),
-            may_lack_value: valueless_locals.contains(local),
+            argument_texts: (argument_texts.get(local).into_iter().flatten().cloned()).collect(),
         });
         Declaration {
             parameters: parameters.collect(),

@@ -10,13 +10,15 @@ Suspected by an independent, model-run test of the TLA+ fixes, and reproduced ag
 applies to the left operand too, so `(A \cdot B) /\ y' = y + 1` adds 2. Otherwise the variable has no value.
 
 **Fix.** The variable has no value, and reading it is an error that names it. It keeps its value if it was assigned before, also
-before an enclosing composition. A later `UNCHANGED v` or `v' = v` is repeated before the composition when the specification is loaded.
+before an enclosing composition. When the specification is loaded, the conjuncts before an `UNCHANGED v` or `v' = v` are marked as keeping `v`.
 As a condition, a composition keeps nothing, and its right operand is a condition too.
 
 **Not chosen.** Applying every later conjunct to the left operand loses steps that TLA+ has.
 
-**Failed attempt.** Commit c344373 never gave such a variable a value. An independent, model-run test
+**Failed attempts.** Commit c344373 never gave such a variable a value. An independent, model-run test
 (case `fixtla-composition-false-violation`) then found a false violation for `(A \cdot B) /\ UNCHANGED y` where `B` reads `y`.
+Commit e22e140 repeated the `UNCHANGED` before the composition. If that assigned the last variable, the composition became a condition, and
+another such test (case `fixtla3-composition-false-violation`) found a false violation.
 
 **Test.** `tla_conformance`, with the recorded answers in `compositions.txt` and `actions.txt`.
 

@@ -106,6 +106,9 @@ pub enum Builtin {
     MappedVariable,
     /// `A \cdot B`. The state between the steps has only the variables of the root module.
     Compose,
+    /// Equals its first operand, an action. The others are the indexes of variables that a later
+    /// conjunct keeps, and that therefore keep their values within the compositions of that action.
+    KeepVariables,
     /// `[A]_v`: action and subscript.
     ActionOrStutter,
     /// `<<A>>_v`: action and subscript.

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use fleetcheck_frontend::{SourceExcerpt, StopFlag, render_diagnostic};
 
-use self::compositions::hoist_unchanged;
+use self::compositions::mark_kept_variables;
 use self::recursive_functions::mark_recursive_functions;
 use crate::checks::apply_config;
 use crate::config::{Config, Override, Replacement, parse_config, parse_constant};
@@ -150,7 +150,7 @@ fn fill_specification(
     check_levels(specification)?;
     check_translations(specification);
     check_field_names(specification);
-    hoist_unchanged(specification);
+    mark_kept_variables(specification);
     apply_config(specification, &config, &formulas, stop)?;
     if has_level {
         assign_level_variable(specification)?;

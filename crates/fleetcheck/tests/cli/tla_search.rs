@@ -164,3 +164,21 @@ Inv == {invariant}"#
         assert_eq!(result["states"], 8192, "{invariant}");
     }
 }
+
+#[test]
+#[should_panic(expected = "left: 3")]
+fn known_issue_nested_intervals_as_arguments_are_evaluated_once() {
+    let size = (0..24).fold("x".to_owned(), |inner, _| format!("Last(0..{inner})"));
+    let definitions = format!(
+        r"VARIABLE x
+Spec == x = 1 /\ [][UNCHANGED x]_x
+Last(keys) == IF 3 \in keys THEN 3 ELSE IF 2 \in keys THEN 2 ELSE 1
+Inv == {size} = 1"
+    );
+    check_with_options(
+        &definitions,
+        "INVARIANT Inv",
+        "--threads 1 --deadline 2s",
+        0,
+    );
+}

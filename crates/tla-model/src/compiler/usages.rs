@@ -153,9 +153,9 @@ impl UsageTable {
                     .is_none();
                 usage = self.get_usage(*local);
             }
-            ExprKind::Let(..) | ExprKind::Lambda(..) | ExprKind::Builtin(And | Or, _) => {
-                usage.is_action = true
-            }
+            ExprKind::Let(..)
+            | ExprKind::Lambda(..)
+            | ExprKind::Builtin(And | Or | Builtin::KeepVariables, _) => usage.is_action = true,
             ExprKind::Builtin(If | Implies, _) => usage.is_action = index > 0,
             ExprKind::Case(arms, _) => usage.is_action = index % 2 == 1 || index == 2 * arms.len(),
             ExprKind::Binder(Binder::Forall | Binder::Exists, bounds, _) => {

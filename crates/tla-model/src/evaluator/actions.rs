@@ -25,7 +25,8 @@ struct Continuation<'a> {
     work: Work<'a>,
     /// All successors are needed, and not only the first.
     is_exhaustive: bool,
-    /// By variable, whether it was assigned before an enclosing composition. Empty outside of those.
+    /// By variable, whether it keeps its value if the left operand of a composition does not assign it.
+    /// It may be empty.
     kept_variables: &'a [bool],
 }
 
@@ -121,15 +122,33 @@ pub(super) fn test_composition(evaluator: &mut Evaluator, operands: &[Code]) -> 
     })
 }
 
-/// Returns by variable whether it keeps its value if the left operand of a composition does not
-/// assign it. As in TLC, those do that are assigned already, unless all are.
-fn list_kept_variables(evaluator: &Evaluator, rest: &Continuation) -> Vec<bool> {
-    let target = &evaluator.primed[..evaluator.variables.len()];
-    let is_partial = target.contains(&Value::NONE);
-    let is_kept = |(variable, &value): (usize, &Value)| {
-        is_partial && value != Value::NONE || rest.kept_variables.get(variable) == Some(&true)
+/// Returns `rest.kept_variables` together with the variables that satisfy `is_added`.
+fn add_kept_variables(
+    evaluator: &Evaluator,
+    rest: &Continuation,
+    is_added: impl Fn(usize) -> bool,
+) -> Vec<bool> {
+    let variables = 0..evaluator.variables.len();
+    Vec::from_iter(variables.map(|it| rest.kept_variables.get(it) == Some(&true) || is_added(it)))
+}
+
+/// Runs `Builtin::KeepVariables` with `operands`.
+fn run_keeping_variables(
+    evaluator: &mut Evaluator,
+    operands: &[Code],
+    rest: &Continuation,
+) -> Fallible<()> {
+    let indexes = evaluator.evaluate_all(&operands[1..])?;
+    let store = &evaluator.reader.inputs.codec.store;
+    let is_later =
+        |variable| (indexes.iter()).any(|&it| store.get_integer(it) == Ok(variable as i32));
+    let resume = |evaluator: &mut Evaluator| resume_action(evaluator, rest);
+    let inner = Continuation {
+        work: Work::Finish(&resume),
+        kept_variables: &add_kept_variables(evaluator, rest, is_later),
+        ..*rest
     };
-    target.iter().enumerate().map(is_kept).collect()
+    run_action(evaluator, &operands[0], &inner)
 }
 
 /// Runs `visit` in each state after `first`, the left operand of a composition. A variable that
@@ -175,7 +194,9 @@ fn run_composition(
     };
     let inner = Continuation {
         work: Work::Finish(&resume),
-        kept_variables: &list_kept_variables(evaluator, rest),
+        kept_variables: &add_kept_variables(evaluator, rest, |it| {
+            evaluator.primed[it] != Value::NONE
+        }),
         ..*rest
     };
     visit_middle_states(evaluator, &operands[0], &inner, &|evaluator| {
@@ -297,7 +318,13 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
                 &mut |evaluator, element| assign_variable(evaluator, variable, element, rest),
             );
         }
-        NodeKind::Builtin(Builtin::Compose, operands) => {
+        NodeKind::Builtin(Builtin::KeepVariables, operands) => {
+            return run_keeping_variables(evaluator, operands, rest);
+        }
+        // As in TLC, a composition is a condition once every variable is assigned.
+        NodeKind::Builtin(Builtin::Compose, operands)
+            if evaluator.primed[..evaluator.variables.len()].contains(&Value::NONE) =>
+        {
             return run_composition(evaluator, operands, rest);
         }
         NodeKind::Call(function, arguments) => {

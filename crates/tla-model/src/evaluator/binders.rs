@@ -101,7 +101,10 @@ fn may_have_tie(
 
 /// Returns `S` if `set` is `SUBSET S`, and is too large to be built for one search.
 #[inline]
-fn find_large_power_set(evaluator: &mut Evaluator, set: &Node) -> Fallible<Option<Value>> {
+pub(super) fn find_large_power_set(
+    evaluator: &mut Evaluator,
+    set: &Node,
+) -> Fallible<Option<Value>> {
     let max_base_size = if set.facts.is_constant() { 12 } else { 4 };
     let set = evaluator.resolve_node(set, |node| node.is_symbolic)?;
     let NodeKind::Builtin(Builtin::PowerSet, operands) = &set.kind else {
@@ -112,7 +115,7 @@ fn find_large_power_set(evaluator: &mut Evaluator, set: &Node) -> Fallible<Optio
 }
 
 /// Returns the least subset of `base` that satisfies `test`.
-fn find_subset(
+pub(super) fn find_subset(
     evaluator: &mut Evaluator,
     base: Value,
     test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
@@ -258,6 +261,17 @@ pub(super) fn test_any_binding(
     test_any_element(evaluator, set, test)
 }
 
+/// Returns the domain of a function constructor with `bounds`.
+pub(super) fn evaluate_domain(evaluator: &mut Evaluator, bounds: &Bounds) -> Fallible<Value> {
+    if let [(_, set)] = bounds {
+        return evaluator.evaluate(set);
+    }
+    let factors = bounds.iter().map(|(_, set)| evaluator.evaluate(set));
+    let factors = factors.collect::<Fallible<Vec<_>>>()?;
+    let indexes = evaluator.get_store().get_index_set(factors.len());
+    evaluator.create_product(indexes, &factors)
+}
+
 fn evaluate_comprehension(
     evaluator: &mut Evaluator,
     binder: Binder,
@@ -276,14 +290,7 @@ fn evaluate_comprehension(
     if binder == Binder::Map {
         return sets::finish_checked_set(evaluator.get_store(), start);
     }
-    let domain = if let [(_, set)] = bounds {
-        evaluator.evaluate(set)?
-    } else {
-        let factors = bounds.iter().map(|(_, set)| evaluator.evaluate(set));
-        let factors = factors.collect::<Fallible<Vec<_>>>()?;
-        let indexes = evaluator.get_store().get_index_set(factors.len());
-        evaluator.create_product(indexes, &factors)?
-    };
+    let domain = evaluate_domain(evaluator, bounds)?;
     Ok(evaluator.reader.finish_function(domain, start))
 }
 

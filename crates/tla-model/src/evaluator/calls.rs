@@ -7,6 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::Evaluator;
+use super::binders::{Bounds, evaluate_domain};
 use super::branches::run_branch;
 use super::guards::{GuardMode, evaluate_guard};
 use crate::code::{Code, Function, Node, NodeKind};
@@ -67,11 +68,18 @@ impl Calls {
         self.active_functions.len()
     }
 
-    /// Whether `argument` is a recursive function within one of its own items, as `F` in
-    /// `F[i \in S] == Sum(F, i)`. It then has no value as a whole.
-    fn is_self_reference(&self, argument: &Code) -> bool {
-        matches!(&remove_caches(argument).kind, NodeKind::Binder(Binder::Function, _, item)
-            if matches!(item.kind, NodeKind::Call(index, _) if self.active_functions.contains(&index)))
+    /// Returns the bounds of `argument` if that is a recursive function within one of its own items,
+    /// as `F` in `F[i \in S] == Sum(F, i)`. It then has no value as a whole.
+    fn find_own_bounds<'a>(&self, argument: &'a Code) -> Option<&'a Bounds> {
+        match &remove_caches(argument).kind {
+            NodeKind::Binder(Binder::Function, bounds, item)
+                if let NodeKind::Call(index, _) = item.kind
+                    && self.active_functions.contains(&index) =>
+            {
+                Some(bounds)
+            }
+            _ => None,
+        }
     }
 
     pub fn count_bytes(&self) -> usize {
@@ -113,7 +121,7 @@ fn bind_arguments<T>(
         }
         let result = evaluator.attempt_evaluation(|evaluator| {
             require(!function.by_name_parameters.contains(&index))?;
-            require(!evaluator.calls.is_self_reference(argument))?;
+            require(evaluator.calls.find_own_bounds(argument).is_none())?;
             let value = evaluator.evaluate_lazily(argument)?;
             if mode == ArgumentMode::Guard
                 && matches!(value, Value::TRUE | Value::FALSE)
@@ -171,6 +179,16 @@ pub(super) fn enter_thunk<T>(
     let thunk = evaluator.calls.find_thunk(node, &evaluator.registers)?;
     Some(run_in_registers(evaluator, &thunk.registers, |it| {
         visit(it, &thunk.code)
+    }))
+}
+
+/// Returns the domain of the argument `node`, if that is a recursive function within one of its own items.
+#[inline]
+pub(super) fn find_own_domain(evaluator: &mut Evaluator, node: &Node) -> Option<Fallible<Value>> {
+    let thunk = evaluator.calls.find_thunk(node, &evaluator.registers)?;
+    let bounds = evaluator.calls.find_own_bounds(&thunk.code)?;
+    Some(run_in_registers(evaluator, &thunk.registers, |it| {
+        evaluate_domain(it, bounds)
     }))
 }
 

@@ -6,7 +6,7 @@ use super::Evaluator;
 use super::binders::{evaluate_first_bound, test_any_binding};
 use super::branches::{record_hit, run_branches, run_element_branches, test_nested};
 use super::calls::enter_reference;
-use super::universal::Universal;
+use super::universal::test_universal;
 use crate::code::{Node, NodeKind};
 use crate::fault::{Fallible, Fault};
 
@@ -43,11 +43,12 @@ pub(super) fn evaluate_guard(
             }
             Ok(!is_disjunction)
         }
+        NodeKind::Builtin(Builtin::KeepVariables, operands) => test(evaluator, &operands[0]),
         NodeKind::Builtin(Builtin::Implies, operands) => {
             Ok(!evaluator.evaluate_condition(&operands[0])? || test(evaluator, &operands[1])?)
         }
         NodeKind::Binder(Binder::Forall, bounds, body) => {
-            Universal::evaluate_bounds(evaluator, bounds, body)?.test_bindings(evaluator, &test)
+            test_universal(evaluator, bounds, body, &test)
         }
         NodeKind::Binder(Binder::Exists, bounds, body) if mode == GuardMode::Existential => {
             test_any_binding(evaluator, bounds, |evaluator| test(evaluator, body))

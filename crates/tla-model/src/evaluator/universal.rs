@@ -4,17 +4,42 @@
 use smallvec::SmallVec;
 
 use super::Evaluator;
-use super::binders::{Bounds, evaluate_first_bound};
+use super::binders::{Bounds, evaluate_first_bound, find_large_power_set, find_subset};
 use super::branches::{confirm, record_hit, run_branches, run_element_branches, test_nested};
 use super::speculation::Optimization;
 use crate::code::{Node, NodeKind};
 use crate::fault::Fallible;
-use crate::value::Value;
+use crate::value::{Store, Value, sets};
 
 /// The bindings of a guard have nested forks with at most this many branches.
 const MAX_BRANCH_COUNT: usize = 1 << 10;
 
 type Test<'a> = &'a dyn Fn(&mut Evaluator, &Node) -> Fallible<bool>;
+
+/// Whether `test` holds for `body` with every binding of `bounds`.
+pub(super) fn test_universal(
+    evaluator: &mut Evaluator,
+    bounds: &Bounds,
+    body: &Node,
+    test: Test,
+) -> Fallible<bool> {
+    if let [(register, set)] = bounds
+        && let Some(base) = find_large_power_set(evaluator, set)?
+    {
+        let test_subset = |evaluator: &mut Evaluator, subset| {
+            evaluator.bind_register(*register, subset, |it| test(it, body))
+        };
+        // The complements of the ascending subsets are the descending ones.
+        let is_exception = |evaluator: &mut Evaluator, subset| {
+            let is_absent = |store: &Store, it| store.find_element(subset, it).is_none();
+            let complement = sets::select_elements(evaluator.get_store(), base, is_absent);
+            Ok(subset != base && !test_subset(evaluator, complement)?)
+        };
+        return Ok(test_subset(evaluator, Value::EMPTY_SET)?
+            && find_subset(evaluator, base, &is_exception)?.is_none());
+    }
+    Universal::evaluate_bounds(evaluator, bounds, body)?.test_bindings(evaluator, test)
+}
 
 /// A universal quantifier with the values of all of its bounds.
 pub(super) struct Universal<'a> {
@@ -77,7 +102,7 @@ impl<'a> Universal<'a> {
     }
 
     /// Whether `test` holds for the body with every binding.
-    pub fn test_bindings(mut self, evaluator: &mut Evaluator, test: Test) -> Fallible<bool> {
+    fn test_bindings(mut self, evaluator: &mut Evaluator, test: Test) -> Fallible<bool> {
         // The order matters only if a binding has an error, and any order reads less of a lazy set.
         if evaluator.reader.recorder.is_recording() && self.sets.iter().any(|it| it.is_lazy()) {
             let find_exception =

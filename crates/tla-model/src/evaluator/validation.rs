@@ -7,6 +7,7 @@ use super::binders::{self, Bounds};
 use super::membership::open_element;
 use super::{Evaluator, calls};
 use crate::code::{Code, Node, NodeKind};
+use crate::compiler::nodes::remove_caches;
 use crate::fault::{Fallible, Fault};
 use crate::lazy::projection::find_keys_shape;
 use crate::value::{Kind, Value};
@@ -31,11 +32,26 @@ pub(super) fn validate_set(evaluator: &mut Evaluator, set: &Node) -> Fallible<()
     Ok(())
 }
 
+/// Whether the form of `set` shows that it cannot be enumerated.
+fn is_infinite(set: &Code) -> bool {
+    use Builtin::{AnySet, Difference, Int, Nat, StringSet, Union};
+    match &remove_caches(set).kind {
+        NodeKind::Builtin(Nat | Int | StringSet | AnySet, _) => true,
+        NodeKind::Builtin(Union, operands) => operands.iter().any(is_infinite),
+        NodeKind::Builtin(Difference, operands) => is_infinite(&operands[0]),
+        NodeKind::Binder(Binder::Filter, bounds, _) => is_infinite(&bounds[0].1),
+        _ => false,
+    }
+}
+
 /// Evaluates the sets of `bounds`, whose elements are not needed.
 pub(super) fn validate_bounds(evaluator: &mut Evaluator, bounds: &Bounds) -> Fallible<()> {
     for (_, set) in bounds {
         if set.is_symbolic {
             validate_operand(evaluator, set)?;
+            if is_infinite(set) {
+                return Err(Fault::InfiniteSet);
+            }
         } else {
             let set = evaluator.evaluate_lazily(set)?;
             open_element(evaluator, set, Kind::Set)?.ok_or(Fault::Evaluation)?;

@@ -132,10 +132,12 @@ impl EffectAnalyzer {
                     guarded_part: None,
                 }
             }
-            NodeKind::Call(..) | NodeKind::Builtin(Apply | Compose, _) => ActionEffects {
-                guarded_part: Some(action.clone()),
-                ..guard
-            },
+            NodeKind::Call(..) | NodeKind::Builtin(Apply | Compose | Builtin::KeepVariables, _) => {
+                ActionEffects {
+                    guarded_part: Some(action.clone()),
+                    ..guard
+                }
+            }
             _ => guard,
         }
     }

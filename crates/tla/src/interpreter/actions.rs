@@ -3,7 +3,10 @@
 
 use std::sync::Arc;
 
-use super::binders::{evaluate_bounds, test_any_binding, visit_quantifier_bindings};
+use super::binders::{
+    evaluate_bounds, find_power_set_base, find_subset, list_subsets_for_action, test_any_binding,
+    visit_quantifier_bindings,
+};
 use super::enabled::may_have_primes;
 use super::environment::{Assignment, Context, Frame, StateView};
 use super::evaluator::Environment;
@@ -52,6 +55,23 @@ pub fn solve_formula(
             visit_quantifier_bindings(bounds, &sets, environment, &mut |it| {
                 solve_formula(body, it, proceed)
             })
+        }
+        ExprKind::Binder(Binder::Forall, bounds, body)
+            if let [bound] = &bounds[..]
+                && !may_assign(formula, environment)
+                && let Some(base) = find_power_set_base(&bound.set, environment)? =>
+        {
+            let is_exception = &mut |inner: Environment| {
+                let mut holds = false;
+                solve_conjuncts(std::slice::from_ref(body), inner, &mut |_| {
+                    holds = true;
+                    Ok(context.is_existential)
+                })?;
+                Ok(!holds)
+            };
+            let subsets = list_subsets_for_action(&base);
+            let exception = find_subset(bound, subsets, environment, is_exception)?;
+            Ok(exception.is_none() && proceed(context)?)
         }
         ExprKind::Binder(Binder::Forall, bounds, body) => {
             let sets = evaluate_bounds(bounds, environment)?;
@@ -151,9 +171,23 @@ fn solve_builtin(
             }
             holds => Ok(holds? && proceed(context)?),
         },
-        (Builtin::Compose, [first, second]) => {
+        (Builtin::KeepVariables, [action, indexes @ ..]) => {
+            let is_later = |variable| indexes.iter().any(|it| it.get_index() == variable);
+            let inner = Context {
+                kept_variables: &add_kept_variables(environment, is_later),
+                ..*context
+            };
+            solve_formula(action, environment.with_context(&inner), &mut |solved| {
+                proceed(&Context {
+                    kept_variables: context.kept_variables,
+                    ..*solved
+                })
+            })
+        }
+        (Builtin::Compose, [first, second]) if !is_step_complete(environment) => {
+            let is_assigned = |variable| !context.next.is_unassigned(variable);
             let initial = Context {
-                kept_variables: &list_kept_variables(environment),
+                kept_variables: &add_kept_variables(environment, is_assigned),
                 ..*context
             };
             visit_middle_states(first, environment.with_context(&initial), &mut |middle| {
@@ -189,17 +223,17 @@ fn solve_item(
     )
 }
 
-/// Returns by variable whether it keeps its value if the left operand of a composition does not
-/// assign it. As in TLC, those do that are assigned already, unless all are.
-fn list_kept_variables(environment: Environment) -> Vec<bool> {
-    let context = environment.context;
+/// Whether the next state has every variable. As in TLC, a composition then is a condition.
+fn is_step_complete(environment: Environment) -> bool {
+    let mut variables = 0..environment.evaluator.specification.variables.len();
+    !variables.any(|it| environment.context.next.is_unassigned(it))
+}
+
+/// Returns [`Context::kept_variables`] together with the variables that satisfy `is_added`.
+fn add_kept_variables(environment: Environment, is_added: impl Fn(usize) -> bool) -> Vec<bool> {
+    let kept_variables = environment.context.kept_variables;
     let variables = 0..environment.evaluator.specification.variables.len();
-    let is_partial = variables.clone().any(|it| context.next.is_unassigned(it));
-    let is_kept = |variable| {
-        is_partial && !context.next.is_unassigned(variable)
-            || context.kept_variables.get(variable) == Some(&true)
-    };
-    variables.map(is_kept).collect()
+    Vec::from_iter(variables.map(|it| kept_variables.get(it) == Some(&true) || is_added(it)))
 }
 
 /// Runs `visit` in each state after `first`, the left operand of a composition. A variable that
@@ -236,6 +270,18 @@ pub fn visit_middle_states(
     })
 }
 
+fn is_fully_assigned(environment: Environment) -> bool {
+    let variable_count = environment.evaluator.specification.variables.len();
+    let newest = environment.context.get_newest_assignment();
+    newest.is_some_and(|it| it.count == variable_count) && environment.context.instance.is_none()
+}
+
+/// Whether solving `formula` may assign a variable. Returns true where that is not known.
+fn may_assign(formula: &Expr, environment: Environment) -> bool {
+    let is_initial = matches!(environment.context.current, StateView::Partial(_));
+    !is_fully_assigned(environment) && (is_initial || may_have_primes(formula, environment))
+}
+
 pub fn solve_conjuncts(
     conjuncts: &[Expr],
     environment: Environment,
@@ -244,13 +290,7 @@ pub fn solve_conjuncts(
     let Some((first, rest)) = conjuncts.split_first() else {
         return proceed(environment.context);
     };
-    let variable_count = environment.evaluator.specification.variables.len();
-    if environment
-        .context
-        .get_newest_assignment()
-        .is_some_and(|it| it.count == variable_count)
-        && environment.context.instance.is_none()
-    {
+    if is_fully_assigned(environment) {
         // Disjunctions short-circuit once there is nothing to assign.
         let holds = test_all(conjuncts, |it| match environment.context.is_existential {
             true => has_solution(it, environment),

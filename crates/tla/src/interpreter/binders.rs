@@ -46,6 +46,9 @@ pub fn visit_quantifier_bindings(
     let Some(last) = bounds.len().checked_sub(1) else {
         return visit(environment);
     };
+    if sets.iter().any(|it| it.is_empty()) {
+        return Ok(false);
+    }
     visit_bindings(&bounds[last..], &sets[last..], environment, &mut |inner| {
         visit_quantifier_bindings(&bounds[..last], &sets[..last], inner, visit)
     })
@@ -60,7 +63,7 @@ pub fn test_any_binding(
     if let [bound] = bounds
         && let Some(base) = find_power_set_base(&bound.set, environment)?
     {
-        return Ok(find_subset(bound, &base, environment, test)?.is_some());
+        return Ok(find_subset(bound, list_subsets(&base), environment, test)?.is_some());
     }
     let sets = evaluate_bounds(bounds, environment)?;
     visit_quantifier_bindings(bounds, &sets, environment, test)
@@ -89,7 +92,8 @@ pub fn evaluate_binder(
         && let Some(base) = find_power_set_base(&bounds[0].set, environment)?
     {
         let test = &mut |inner: Environment| evaluate_bool(body, inner);
-        return find_subset(&bounds[0], &base, environment, test)?.ok_or_else(|| {
+        let subset = find_subset(&bounds[0], list_subsets(&base), environment, test)?;
+        return subset.ok_or_else(|| {
             let base = Value::Set(base).abbreviate();
             Diagnostic::invalid(None, format!("no subset of {base} satisfies this CHOOSE"))
         });
@@ -132,7 +136,7 @@ pub fn evaluate_binder(
 }
 
 /// Returns the elements of `S` if `set` is `SUBSET S`.
-fn find_power_set_base(set: &Expr, environment: Environment) -> Result<Option<Arc<[Value]>>> {
+pub fn find_power_set_base(set: &Expr, environment: Environment) -> Result<Option<Arc<[Value]>>> {
     match &set.kind {
         ExprKind::Builtin(Builtin::PowerSet, base) => evaluate_set(&base[0], environment).map(Some),
         _ if !is_symbolic(set, environment, &mut 0) => Ok(None),
@@ -140,14 +144,29 @@ fn find_power_set_base(set: &Expr, environment: Environment) -> Result<Option<Ar
     }
 }
 
-/// Returns the first subset of `base` that satisfies `test`. It creates them one at a time.
-fn find_subset(
+/// Lists the subsets of `base` in ascending order, and creates them one at a time.
+fn list_subsets(base: &[Value]) -> impl Iterator<Item = Vec<Value>> {
+    base.iter().cloned().powerset()
+}
+
+/// Lists the subsets of `base` in the order of a universal quantifier in an action: the empty one,
+/// and then the others in descending order, which are the complements of the ascending ones.
+pub fn list_subsets_for_action(base: &[Value]) -> impl Iterator<Item = Vec<Value>> {
+    let complements = list_subsets(base).map(|subset| {
+        let elements = base.iter().filter(|it| subset.binary_search(it).is_err());
+        elements.cloned().collect_vec()
+    });
+    std::iter::once(Vec::new()).chain(complements.filter(|it| !it.is_empty()))
+}
+
+/// Returns the first of `subsets` that satisfies `test`.
+pub fn find_subset(
     bound: &Bound,
-    base: &[Value],
+    subsets: impl Iterator<Item = Vec<Value>>,
     environment: Environment,
     test: &mut dyn FnMut(Environment) -> Result<bool>,
 ) -> Result<Option<Value>> {
-    for (count, subset) in base.iter().cloned().powerset().enumerate() {
+    for (count, subset) in subsets.enumerate() {
         check_set_size(count as f64 + 1.0)?;
         let subset = Value::Set(subset.into());
         let (bounds, keys) = (slice::from_ref(bound), slice::from_ref(&subset));

@@ -188,7 +188,8 @@ pub struct Context<'a> {
     pub instance: Option<usize>,
     /// Only one solution is sought, so a condition without primes short-circuits.
     pub is_existential: bool,
-    /// By variable, whether it was assigned before an enclosing composition. Empty outside of those.
+    /// By variable, whether it keeps its value if the left operand of a composition does not assign it.
+    /// It may be empty.
     pub kept_variables: &'a [bool],
 }
 

@@ -324,6 +324,7 @@ fn evaluate_builtin(
                 _ => get_value(&operands[0]),
             };
         }
+        (Builtin::KeepVariables, [action, ..]) => test(action)?,
         (Builtin::Compose, _) => is_step_possible(operands, environment)?,
         (
             Builtin::Always

@@ -1,19 +1,19 @@
 //! Prepares the conjunctions around `A \cdot B`.
 //!
 //! A variable that `A` does not assign has a value in `B` only if an earlier conjunct has assigned
-//! it. In TLC, a later `UNCHANGED` has the same effect, so it is repeated before the composition.
+//! it. In TLC, a later `UNCHANGED` has the same effect, so the conjuncts before it are marked.
 
 use std::collections::HashSet;
 
 use crate::limits::grow_stack;
-use crate::{Builtin, DefinitionId, Expr, ExprKind, LocalId, Specification};
+use crate::{Builtin, DefinitionId, Expr, ExprKind, LocalId, Specification, VariableId};
 
 pub(crate) fn is_composition(node: &Expr) -> bool {
     matches!(node.kind, ExprKind::Builtin(Builtin::Compose, _))
 }
 
-/// Rewrites `(A \cdot B) /\ UNCHANGED v` to `(UNCHANGED v /\ (A \cdot B)) /\ UNCHANGED v`.
-pub(crate) fn hoist_unchanged(specification: &mut Specification) {
+/// Wraps the first conjunct of `(A \cdot B) /\ UNCHANGED v` in [`Builtin::KeepVariables`].
+pub(crate) fn mark_kept_variables(specification: &mut Specification) {
     let definitions = &specification.definitions;
     if !(definitions.iter()).any(|it| it.body.contains_node(&is_composition)) {
         return;
@@ -56,22 +56,25 @@ fn rewrite_conjunctions(
         let later_count = later.len();
         collect_unchanged(specification, conjunct, &mut entered, &mut later);
         if later_count > 0 && uses_composition(conjunct, composed_locals) {
-            let operands = [&later[..later_count], std::slice::from_ref(conjunct)].concat();
-            conjunct.kind = ExprKind::Builtin(Builtin::And, operands);
+            let indexes = later[..later_count].iter();
+            let indexes = indexes.map(|&variable| Expr::create_index(variable, conjunct.span));
+            let operands = std::iter::once(conjunct.clone()).chain(indexes).collect();
+            conjunct.kind = ExprKind::Builtin(Builtin::KeepVariables, operands);
         }
     }
 }
 
-/// Appends the conjuncts of `action` that only keep variables to `output`.
+/// Appends the variables that a conjunct of `action` keeps to `output`.
 fn collect_unchanged(
     specification: &Specification,
     action: &Expr,
     entered: &mut HashSet<DefinitionId>,
-    output: &mut Vec<Expr>,
+    output: &mut Vec<VariableId>,
 ) {
     let mut collect = |part| grow_stack(|| collect_unchanged(specification, part, entered, output));
     let kept = match &action.kind {
         ExprKind::Builtin(Builtin::And, conjuncts) => return conjuncts.iter().for_each(collect),
+        ExprKind::Builtin(Builtin::KeepVariables, operands) => return collect(&operands[0]),
         ExprKind::Let(_, body) => return collect(body),
         ExprKind::Call(id, _) => {
             if entered.insert(*id) {
@@ -90,12 +93,10 @@ fn collect_unchanged(
         }
         _ => return,
     };
-    if has_only_variables(specification, kept) {
-        output.push(action.clone());
-    }
+    collect_variables(specification, kept, output);
 }
 
-fn find_variable(expression: &Expr) -> Option<crate::VariableId> {
+fn find_variable(expression: &Expr) -> Option<VariableId> {
     match &expression.kind {
         ExprKind::Variable(variable) => Some(*variable),
         ExprKind::Builtin(Builtin::MappedVariable, operands) => find_variable(&operands[0]),
@@ -103,16 +104,19 @@ fn find_variable(expression: &Expr) -> Option<crate::VariableId> {
     }
 }
 
-/// Whether `subscript` is a variable or a tuple of such subscripts, so that it has no free local.
-fn has_only_variables(specification: &Specification, subscript: &Expr) -> bool {
+/// Appends the variables that are `subscript`, or items of its nested tuples, to `output`.
+fn collect_variables(
+    specification: &Specification,
+    subscript: &Expr,
+    output: &mut Vec<VariableId>,
+) {
     grow_stack(|| match &subscript.kind {
         ExprKind::Builtin(Builtin::Tuple, items) => {
-            (items.iter()).all(|it| has_only_variables(specification, it))
+            (items.iter()).for_each(|it| collect_variables(specification, it, output))
         }
-        ExprKind::Call(id, arguments) if arguments.is_empty() => {
-            let definition = &specification.definitions[*id];
-            !definition.is_recursive && has_only_variables(specification, &definition.body)
+        ExprKind::Call(id, _) if !specification.definitions[*id].is_recursive => {
+            collect_variables(specification, &specification.definitions[*id].body, output)
         }
-        _ => find_variable(subscript).is_some(),
+        _ => output.extend(find_variable(subscript)),
     })
 }

@@ -1,0 +1,8 @@
+# fixtla3-enabled-forall-enumerates-power-set
+
+- **Found by:** an independent, model-run test of the fixes.
+- **Symptom:** After e22e140, `\A s \in SUBSET (1..23)` under `ENABLED` was refused, although its first subset decides. In a guard it always had been.
+- **Cause:** TLC's order in an action starts from both ends of the set, so both evaluators enumerated it.
+- **Fix:** A quantifier that assigns nothing creates the subsets one at a time. The descending ones are the complements of the ascending ones.
+- **Test:** `tla_conformance`, with the recorded answers in `quantifier_order.txt`.
+- **Cost:** None.

@@ -1,5 +1,7 @@
 //! TLC's configuration file.
 
+use std::collections::BTreeMap;
+
 use crate::syntax::Cursor;
 use crate::syntax::ast::Name;
 use crate::syntax::lexer::{TokenKind, tokenize_text};
@@ -132,8 +134,8 @@ pub(crate) fn parse_config(text: &str, file: u32, symbols: &mut SymbolTable) -> 
 pub(crate) fn parse_constant(text: &str, file: u32, symbols: &mut SymbolTable) -> Result<Value> {
     let tokens = tokenize_text(text, file)?;
     let cursor = &mut Cursor::new(&tokens);
-    // A suite file spells its Booleans in lower case, and a script may capitalize them.
-    if let Ok(value) = text.to_ascii_lowercase().parse() {
+    // A suite file spells its Booleans in lower case.
+    if let Ok(value) = text.parse() {
         return Ok(Value::Bool(value));
     }
     let value = parse_value(cursor, symbols)?;
@@ -141,6 +143,29 @@ pub(crate) fn parse_constant(text: &str, file: u32, symbols: &mut SymbolTable) -
         TokenKind::End => Ok(value),
         _ => Err(cursor.report_unexpected("the end of the value")),
     }
+}
+
+/// Returns `constants` with a value such as `True`, as a script prints it, in lower case. It stays a
+/// model value if `config` or a set in `constants` has that name.
+pub(crate) fn normalize_booleans(
+    constants: &BTreeMap<String, String>,
+    config: &str,
+) -> BTreeMap<String, String> {
+    let is_boolean = |text: &str| text.to_ascii_lowercase().parse::<bool>().is_ok();
+    let other_values = constants
+        .values()
+        .map(String::as_str)
+        .filter(|it| !is_boolean(it));
+    let is_model_value = |name: &str| {
+        (other_values.clone().chain([config]))
+            .flat_map(|text| tokenize_text(text, 0).unwrap_or_default())
+            .any(|token| matches!(token.kind, TokenKind::Identifier(word) if word == name))
+    };
+    let mut normalized = constants.clone();
+    (normalized.values_mut())
+        .filter(|text| is_boolean(text) && !is_model_value(text))
+        .for_each(|text| text.make_ascii_lowercase());
+    normalized
 }
 
 fn is_operand(cursor: &Cursor) -> bool {

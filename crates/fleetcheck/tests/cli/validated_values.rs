@@ -272,3 +272,20 @@ Next == (\E i \in 1..2 : Put(i)) \/ Echo \/ (LET n == x' IN Set(n)) \/ Divide(6 
         sandbox.run_command("validate Main.tla log.ndjson", expected_exit_code);
     }
 }
+
+#[test]
+fn a_declared_model_value_is_no_boolean_constant() {
+    let sandbox = Sandbox::new("");
+    let body = "CONSTANTS Mode, Modes VARIABLE x\nInit == x = 0\nNext == x' = x\nInv == Mode \\notin Modes \\/ x > 0";
+    sandbox.write_module("Main", body);
+    for (entry, option) in [
+        ("CONSTANT Modes = {True}", ""),
+        ("", "--const Modes={True}"),
+    ] {
+        sandbox.write_file(
+            "Main.cfg",
+            format!("{entry} INIT Init NEXT Next INVARIANT Inv"),
+        );
+        sandbox.run_command(&format!("check Main.tla --const Mode=True {option}"), 1);
+    }
+}

@@ -16,6 +16,7 @@ use fleetcheck_frontend::{
 use indexmap::IndexSet;
 
 pub use self::values::{export_value, import_value};
+use crate::config::normalize_booleans;
 use crate::{
     ActionId, Diagnostic, Interpreter, Named, SearchCounts, Specification, State, Value,
     load_specification,
@@ -50,15 +51,10 @@ impl CheckedSpecification {
                 .find(|module| has_name(&module.name))
                 .cloned())
         };
-        let specification = load_specification(
-            root,
-            config,
-            sources.constants,
-            sources.witness,
-            find_module,
-            stop,
-        )
-        .map_err(|error| SourceError(error.report))?;
+        let constants = normalize_booleans(sources.constants, &config.text);
+        let specification =
+            load_specification(root, config, &constants, sources.witness, find_module, stop)
+                .map_err(|error| SourceError(error.report))?;
         let interpreter = Interpreter::with_stop_flag(&specification, stop.clone());
         let behavior = specification.behavior.as_ref();
         let actions = behavior.map(|it| Interpreter::list_actions(&specification, &it.next));

@@ -13,7 +13,7 @@
   |---|---|
   | A hidden history made steps arbitrarily slow or large | Each step and each walk has a budget of evaluated nodes, and the quota is charged for them. |
   | A second model and its widenings exhausted the memory | The walks use the model of the search, with caches of a fixed size. |
-  | A hidden counter overflowed | That ends the walks without a verdict. |
+  | A hidden counter overflowed | That ends only its walk. |
   | The quota grew with the square root of the states | It is linear up to 268 million states. |
 
   The pool no longer cancels walks, which would make the verdict depend on memory. Its condition also held for uncharged memory of any other run.

@@ -72,6 +72,9 @@ pub struct WalkContext {
     pub memory: Arc<dyn MemoryTracker>,
     /// While it is set, walks end with `EngineError::Aborted`.
     pub stop: Arc<AtomicBool>,
+    /// If given, they also end so after an evaluation that needs this much work. See
+    /// [`Expander::begin_budget`](fleetcheck_model::Expander::begin_budget).
+    pub max_evaluation_work: Option<u64>,
 }
 
 impl WalkContext {
@@ -81,7 +84,11 @@ impl WalkContext {
             limit: memory_limit / 2,
             thread_count: thread_count as u64,
         });
-        Self { memory, stop }
+        Self {
+            memory,
+            stop,
+            max_evaluation_work: None,
+        }
     }
 }
 

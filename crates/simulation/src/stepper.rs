@@ -51,6 +51,9 @@ pub struct Stepper {
     /// If given, it bounds each walk.
     pub budget: Option<WalkBudget>,
     stop: Arc<AtomicBool>,
+    max_evaluation_work: Option<u64>,
+    /// An evaluation has exceeded `max_evaluation_work`.
+    is_aborted: bool,
 }
 
 impl Stepper {
@@ -58,6 +61,7 @@ impl Stepper {
         let mut expander = problem.model.clone().create_expander();
         expander.set_stop_flag(context.stop.clone());
         expander.set_memory_account(MemoryAccount::new(&context.memory));
+        (context.max_evaluation_work).inspect(|&work| expander.begin_budget(work));
         Self {
             problem: problem.clone(),
             expander,
@@ -67,6 +71,8 @@ impl Stepper {
             expansion_count: 0,
             budget: None,
             stop: context.stop.clone(),
+            max_evaluation_work: context.max_evaluation_work,
+            is_aborted: false,
         }
     }
 
@@ -77,9 +83,18 @@ impl Stepper {
     /// No evaluation since the last call is valid unless this succeeds.
     #[inline]
     pub fn check_stop(&self) -> Result<(), EngineError> {
-        match self.stop.load(Relaxed) {
+        match self.is_aborted || self.stop.load(Relaxed) {
             true => Err(EngineError::Aborted),
             false => Ok(()),
+        }
+    }
+
+    /// Follows each evaluation. After one that has exceeded its budget, no other gets any.
+    #[inline]
+    fn end_evaluation(&mut self) {
+        if let (Some(max_work), false) = (self.max_evaluation_work, self.is_aborted) {
+            self.is_aborted = self.expander.count_budget_work() >= max_work;
+            (self.expander).begin_budget(if self.is_aborted { 0 } else { max_work });
         }
     }
 
@@ -92,7 +107,7 @@ impl Stepper {
     /// Returns the first declared invariant that `state` violates, or the failure of a cover.
     #[inline]
     pub fn check_state(&mut self, state: &[u64]) -> Result<(), Ending> {
-        match self.expander.check_state(state, &mut self.covers) {
+        let result = match self.expander.check_state(state, &mut self.covers) {
             Ok(true) => Ok(()),
             Err(failure) => Err(ViolationKind::PropertyFailed(failure).into()),
             Ok(false) => {
@@ -103,7 +118,9 @@ impl Stepper {
                 // Only a stop hides the invariant. Otherwise the interpreter refuses the schedule.
                 Err(ViolationKind::Invariant(index.unwrap_or_default() as u32).into())
             }
-        }
+        };
+        self.end_evaluation();
+        result
     }
 
     /// Evaluates a condition of a liveness property.
@@ -125,6 +142,7 @@ impl Stepper {
         rules: &mut dyn Iterator<Item = usize>,
     ) -> Result<(), Ending> {
         (self.expander).fire_first_rule(state, rules, &mut self.expansion, &mut self.covers);
+        self.end_evaluation();
         self.find_failure()?;
         match self.problem.deadlock == DeadlockMode::Stuttering
             && self.expander.has_level_variable()
@@ -157,6 +175,7 @@ impl Stepper {
     pub fn expand_state(&mut self, state: &[u64]) -> Result<(), Ending> {
         self.expansion_count += 1;
         (self.expander).expand_states(state, None, &mut self.expansion, &mut self.ignored_covers);
+        self.end_evaluation();
         self.find_failure()
     }
 

@@ -107,23 +107,45 @@ fn walks_through_a_growing_history_do_not_prevent_the_verdict() {
     }
 }
 
-#[test]
-fn a_shorter_path_to_an_overflow_does_not_replace_a_hidden_violation() {
+/// Asserts that a check finds the hidden violation of `Inv`, although the action `scale` is possible.
+fn assert_ticks_are_found(scale: &str) {
     let sandbox = Sandbox::new("");
-    let body = r"VARIABLES a, b, c, ticks
+    let body = r"INSTANCE FiniteSets
+VARIABLES a, b, c, ticks
 Init == a = 0 /\ b = 0 /\ c = 0 /\ ticks = 0
 A == a' = (a + 1) % 25 /\ UNCHANGED <<b, c, ticks>>
 B == b' = (b + 1) % 25 /\ UNCHANGED <<a, c, ticks>>
 C == c' = (c + 1) % 25 /\ UNCHANGED <<a, b, ticks>>
 Tick == ticks' = ticks + 1 /\ UNCHANGED <<a, b, c>>
-Scale == <<a, b, c, ticks>> = <<2, 2, 0, 3>> /\ ticks' = ticks * 1000000000 /\ UNCHANGED <<a, b, c>>
+Scale == SCALE /\ UNCHANGED <<a, b, c>>
 Next == A \/ B \/ C \/ Tick \/ Scale
 View == <<a, b, c>>
 Inv == ticks < 300";
-    sandbox.write_module("Ticks", body);
+    sandbox.write_module("Ticks", &body.replace("SCALE", scale));
     sandbox.write_file("Ticks.cfg", "INIT Init NEXT Next VIEW View INVARIANT Inv");
-    let output = sandbox.run_command("check Ticks.tla --threads 1 --json", 1);
+    let output = sandbox.run_command(
+        "check Ticks.tla --threads 1 --memory-limit 128MiB --json",
+        1,
+    );
     assert_eq!(output.parse_json()["violation"]["property"], "Inv");
+    assert_eq!(output.parse_json()["states"], 15_625);
+}
+
+#[test]
+fn a_shorter_path_to_an_overflow_does_not_replace_a_hidden_violation() {
+    assert_ticks_are_found(r"<<a, b, c, ticks>> = <<2, 2, 0, 3>> /\ ticks' = ticks * 1000000000");
+}
+
+#[test]
+fn an_overflow_does_not_end_the_later_walks() {
+    assert_ticks_are_found(r"ticks \in 3..5 /\ ticks' = ticks * 1000000000");
+}
+
+#[test]
+fn an_expensive_guard_on_its_path_does_not_hide_a_violation() {
+    assert_ticks_are_found(
+        r"ticks = 280 /\ Cardinality({set \in SUBSET (1..ticks - 259) : 1 \in set}) = 0 /\ ticks' = 0",
+    );
 }
 
 /// Writes a specification whose search never ends, and in which walks soon violate `Low` and `Defined`.

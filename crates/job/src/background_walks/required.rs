@@ -4,6 +4,7 @@
 //! beyond the current quota, and a search without a violation waits for all within its last one. So a
 //! violation that any attempt of a run finds is found by every attempt that finishes.
 
+use std::cell::RefCell;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex, OnceLock};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use std::time::Duration;
 use fleetcheck_engine::Counterexample;
 use fleetcheck_frontend::StopFlag;
 use fleetcheck_simulation::{
-    WalkContext, WalkOptions, WalkProblem, WalkSequence, WalkStatistics, cut_at_first_failure,
+    WalkContext, WalkOptions, WalkProblem, WalkSequence, cut_at_first_failure,
     shrink_counterexample,
 };
 use fleetcheck_tla::INTEGER_OVERFLOW_MESSAGE;
@@ -25,6 +26,10 @@ const START_DELAY: Duration = Duration::from_millis(100);
 /// Of the walks and their shrinking. Their cost depends on the size of the caches, so this does not follow the memory limit.
 const MEMORY_BYTES: u64 = 8 << 20;
 const MAX_WALK_WORDS: usize = 1 << 17;
+/// Shrinking ends at an evaluation that needs more nodes and elements.
+const MAX_SHRINKING_WORK: u64 = 1 << 20;
+/// The cost of one step in the interpreter, in steps of a walk.
+const REPLAY_COST: u64 = 16;
 /// A search of at most this many states has no walks, and so the verdict of TLC.
 const MIN_STATE_COUNT: u128 = 1 << 12;
 /// Each of the next `INITIAL_STATE_COUNT` states adds `INITIAL_STEPS_PER_STATE` steps to the quota.
@@ -141,51 +146,51 @@ impl RequiredWalks {
     }
 
     fn find_violation(&self) -> Result<(), JobError> {
-        self.wait_for_quota(0)?;
-        let problem = self.create_problem();
-        let context = WalkContext::new(MEMORY_BYTES, 1, self.job.stop.clone());
-        let mut sequence = WalkSequence::new(&problem, &context);
-        while self.wait_for_quota(sequence.get_cost())? {
-            if let Some((statistics, finding)) =
-                sequence.run_walk().map_err(|_| JobError::Stopped)?
-            {
-                drop(sequence);
-                let result =
-                    self.report_finding(&problem, &context, &statistics, &finding.counterexample);
-                return match self.job.stop.load(Relaxed) {
-                    true => Err(JobError::Stopped),
-                    false => result,
-                };
-            }
+        let result = self.run_sequence();
+        match self.job.stop.load(Relaxed) {
+            true => Err(JobError::Stopped),
+            false => result,
         }
-        Ok(())
     }
 
-    /// Announces the violation of `path`, if it has one. That is decided before shrinking, which can
-    /// arrive at an overflow or an evaluation limit instead.
-    fn report_finding(
-        &self,
-        problem: &Arc<WalkProblem>,
-        context: &WalkContext,
-        statistics: &WalkStatistics,
-        path: &Counterexample,
-    ) -> Result<(), JobError> {
-        let job = &self.job;
-        let base = job.finish_and_announce_walks(problem, statistics, None, None)?;
-        let confirm = |it: &Counterexample| {
-            select_violation(job.add_violation(base.clone(), it, path.rules.len()))
-        };
-        let prefix =
-            cut_at_first_failure(problem, context, path.clone()).map_err(|_| JobError::Stopped)?;
-        // The interpreter may be unable to pass the failure at the end of `prefix`.
-        let confirm_path = || (prefix != *path).then(|| confirm(path).ok())??;
-        let Some(unshrunk) = confirm(&prefix)?.or_else(confirm_path) else {
-            return Ok(());
-        };
-        self.announcement.announce_unshrunk(unshrunk.clone());
-        let shrunk = shrink_counterexample(problem, context, path.clone(), &|_| {})
-            .map_err(|_| JobError::Stopped)?;
-        (self.announcement).announce_final(confirm(&shrunk)?.unwrap_or(unshrunk));
+    /// Whether a walk has a violation is decided before shrinking, which can arrive at an overflow or an
+    /// evaluation limit instead.
+    fn run_sequence(&self) -> Result<(), JobError> {
+        self.wait_for_quota(0)?;
+        let (job, problem) = (&self.job, &self.create_problem());
+        let mut context = WalkContext::new(MEMORY_BYTES, 1, job.stop.clone());
+        let (mut sequence, mut replay_cost) = (WalkSequence::new(problem, &context), 0);
+        context.max_evaluation_work = Some(MAX_SHRINKING_WORK);
+        while self.wait_for_quota(sequence.get_cost() + replay_cost)? {
+            let Some((statistics, finding)) = sequence.run_walk().map_err(|_| JobError::Stopped)?
+            else {
+                continue;
+            };
+            let path = finding.counterexample;
+            let base = job.finish_and_announce_walks(problem, &statistics, None, None)?;
+            let confirm = |it: &Counterexample| {
+                select_violation(job.add_violation(base.clone(), it, path.rules.len()))
+            };
+            // The interpreter may be unable to pass a failure of a disjunct that the walk did not fire.
+            let confirm_or_cut = |path: &Counterexample| {
+                confirm(path).or_else(|_| {
+                    cut_at_first_failure(problem, &context, path.clone())
+                        .map_or(Ok(None), |prefix| confirm(&prefix))
+                })
+            };
+            let Some(unshrunk) = confirm_or_cut(&path)? else {
+                replay_cost += REPLAY_COST * path.states.len() as u64;
+                continue;
+            };
+            drop(sequence);
+            self.announcement.announce_unshrunk(unshrunk.clone());
+            let shortest = RefCell::new(path.clone());
+            let store_path = |it: &Counterexample| shortest.borrow_mut().clone_from(it);
+            let shrunk = shrink_counterexample(problem, &context, path.clone(), &store_path);
+            let result = confirm_or_cut(&shrunk.unwrap_or_else(|_| shortest.into_inner()))?;
+            (self.announcement).announce_final(result.unwrap_or(unshrunk));
+            break;
+        }
         Ok(())
     }
 }

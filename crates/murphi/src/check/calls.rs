@@ -115,14 +115,9 @@ impl Checker<'_> {
         Ok(target)
     }
 
-    /// Returns the variable that contains the location of a designator, through aliases.
-    pub(super) fn find_root(&self, expression: &Expression) -> Option<VariableId> {
-        let variable = expression.find_variable()?;
-        Some(*self.alias_roots.get(&variable).unwrap_or(&variable))
-    }
-
     fn require_writable(&self, target: &Expression, action: &str) -> Result<()> {
         let subject = match self
+            .model
             .find_root(target)
             .map(|root| &self.model.variables[root])
         {

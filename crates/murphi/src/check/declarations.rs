@@ -114,14 +114,16 @@ impl Checker<'_> {
     }
 
     pub(super) fn create_alias(&mut self, name: &str, span: Span, value: Expression) -> Alias {
-        let root = self.find_root(&value);
+        let root = self.model.find_root(&value);
         let kind = if root.is_some() {
             VariableKind::ReferenceAlias
         } else {
             VariableKind::ValueAlias
         };
         let variable = self.add_variable(name, span, value.type_id, kind);
-        self.alias_roots.extend(root.map(|root| (variable, root)));
+        self.model
+            .alias_roots
+            .extend(root.map(|root| (variable, root)));
         Alias { variable, value }
     }
 

@@ -11,11 +11,9 @@ mod scope;
 mod statements;
 mod types;
 
-use std::collections::HashMap;
-
 use crate::error::{Diagnostic, Result};
 use crate::syntax::ast;
-use crate::typed::{FunctionId, TypedModel, VariableId};
+use crate::typed::{FunctionId, TypedModel};
 
 #[derive(Default)]
 struct Checker<'a> {
@@ -28,8 +26,6 @@ struct Checker<'a> {
     state_scalar_count: usize,
     instance_count: u64,
     header_bytes: usize,
-    /// The variable that contains the location of each reference alias.
-    alias_roots: HashMap<VariableId, VariableId>,
     /// Number of calls checked so far.
     call_count: usize,
     /// The errors after which checking continued.

@@ -39,7 +39,7 @@ impl Exporter<'_> {
 
     /// Returns the condition that `expression` is an undefined scalar, if it can be one.
     fn format_undefined_test(&self, expression: &Expression) -> Option<String> {
-        let kind = self.model.variables[expression.find_variable()?].kind;
+        let kind = self.model.variables[self.model.find_root(expression)?].kind;
         let may_be_undefined = self.model.types.is_scalar(expression.type_id)
             && !matches!(kind, VariableKind::Quantifier | VariableKind::ValueAlias);
         may_be_undefined.then(|| {
@@ -124,7 +124,7 @@ impl Exporter<'_> {
     }
 
     /// Tests what `statement`, a part of `function` that writes nothing in an expression, evaluates
-    /// before its blocks or its call. Of several aliases, it tests the first.
+    /// before its blocks or its call. It does not test aliases.
     pub(super) fn format_statement_test(
         &self,
         function: &Function,
@@ -149,9 +149,7 @@ impl Exporter<'_> {
                 join_tests([test(value), self.format_chain_test(labels, is_selected)])
             }
             StatementKind::For { quantifier, .. } => self.format_domain_test(quantifier),
-            StatementKind::Alias { aliases, .. } => {
-                self.format_operand_tests(&aliases.first()?.value)
-            }
+            StatementKind::Alias { .. } => None,
             StatementKind::Call(call) => self.format_argument_tests(call),
             StatementKind::Return(Some(value)) => join_tests([
                 test(value),

@@ -163,26 +163,30 @@ impl Exporter<'_> {
                 }
                 (_, test) => self.insert_text(span.start, format_exit(test)),
             }
-            // An alias can depend on the earlier ones, so its test splits the statement.
             if let StatementKind::Alias { aliases, .. } = kind {
-                for alias in aliases.iter().skip(1) {
-                    let start = self.get_binding_span(alias).start;
-                    let exit = format_exit(self.format_argument_test(&alias.value));
-                    self.insert_text(start, format!("unused_{start}_: 0 do {exit}alias "));
-                }
-                if aliases.len() > 1 {
-                    let closer = self.get_last_token(*span);
-                    self.replace_text(
-                        closer.start,
-                        closer.end,
-                        ["end"].repeat(aliases.len()).join("; "),
-                    );
-                }
+                self.insert_alias_tests(aliases, *span);
             }
             blocks
                 .into_iter()
                 .for_each(|it| self.insert_tests(function, it));
         }
+    }
+
+    /// An alias can depend on the earlier ones, so each test splits the statement at `span`.
+    fn insert_alias_tests(&mut self, aliases: &[Alias], span: Span) {
+        let mut closers = "end".to_owned();
+        for alias in aliases {
+            let start = self.get_binding_span(alias).start;
+            let exit = format_exit(self.format_argument_test(&alias.value));
+            // The alias of a `put` statement has no name in the source.
+            if start == alias.value.span.start {
+                return self.insert_text(span.start, exit);
+            }
+            self.insert_text(start, format!("unused_{start}_: 0 do {exit}alias "));
+            closers += "; end";
+        }
+        let closer = self.get_last_token(span);
+        self.replace_text(closer.start, closer.end, closers);
     }
 
     /// Returns the statement that replaces `statement`, whose operands succeed if `test` holds.

@@ -9,7 +9,7 @@ mod code;
 mod instances;
 mod types;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use fleetcheck_model::FairnessKind;
@@ -54,6 +54,8 @@ pub struct TypedModel {
     pub constants: Vec<Constant>,
     /// Every name that is bound at run time, in any scope.
     pub variables: Vec<Variable>,
+    /// The variable that contains the location of each reference alias.
+    pub alias_roots: HashMap<VariableId, VariableId>,
     pub functions: Vec<Function>,
     /// Their guards are `None`.
     pub start_states: Vec<Rule>,
@@ -99,6 +101,12 @@ impl TypedModel {
     /// Whether `property`, a declaration of this model, is a `terminal`, whose failure is no violation.
     pub fn is_terminal(&self, property: &Property) -> bool {
         (self.terminals.iter()).any(|terminal| std::ptr::eq(terminal, property))
+    }
+
+    /// Returns the variable that contains the location of a designator, through aliases.
+    pub fn find_root(&self, expression: &Expression) -> Option<VariableId> {
+        let variable = expression.find_variable()?;
+        Some(*self.alias_roots.get(&variable).unwrap_or(&variable))
     }
 
     /// Returns the source text of `span`.

@@ -163,6 +163,15 @@ fn an_exported_terminal_holds_in_rumur_only_if_it_does_not_fail() {
     for (items, holds) in [
         (in_function("return a[v];"), true),
         (in_function("return a[v + 1];"), false),
+        (
+            in_function("alias k: 1; e: a[v + k + k] do return 0; end;"),
+            false,
+        ),
+        (in_function("alias n: v + 0; m: n do return m; end;"), true),
+        (
+            in_function("for i: 0..1 do alias m: i do return m; end; end;"),
+            true,
+        ),
         (in_function("return v + 2;"), false),
         (in_function("copy := v + 2; return 0;"), false),
         (in_function("if v = 1 then return 0; end;"), false),

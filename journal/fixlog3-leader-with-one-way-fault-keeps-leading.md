@@ -13,5 +13,7 @@ the named leader for 8 s tells the other nodes. They ask for the leadership in t
 requests would need a new connection to the leader.
 
 **Test.** `simulation::availability::a_leader_whose_large_messages_to_the_workers_are_lost_hands_over` and `replicated_log::a_leader_that_clients_cannot_reach_hands_over`.
+Each fails without its part of the fix.
 
-**Cost.** Two clients that reach no common node move the leadership back and forth, at most every 8 s. So does one client that cannot reach the only coordinator.
+**Cost.** Two clients that reach no common node move the leadership back and forth, at most every 8 s. So does one client that cannot reach any coordinator.
+Runs continue across those changes: with 3 coordinators and 3 workers, five checks took 82 s instead of 29 s with a reachable coordinator, and had the same counts.

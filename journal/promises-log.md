@@ -38,3 +38,10 @@ leader are at most a third of the announcer's members, and their logs share an e
 | Removed nodes that answer each other exit within 25 s | A test on simulated time has the bound again. The test on processes has none, because a loaded machine delays their start. |
 | The id of a run that restored images had confirmed | `node_changes` asserts it again, beside the submitter. |
 | The audit's "under the audit's faults" | Removed. The page describes one check, and its promise is unconditional. |
+
+## Further leads
+
+| Lead | Outcome |
+|---|---|
+| No leader with a sole coordinator from two restores ago | [Fixed](image-of-only-voter-blocks-election.md) |
+| With 3 coordinators and 1 worker, killing each node that takes a run loses the quorum | Outside the fault model, in which one of four nodes fails. Without a quorum the run waits. |

@@ -327,8 +327,9 @@ fn a_leader_that_clients_cannot_reach_hands_over() {
     let run = save_run(&mut cluster.create_client());
     wait_for_voters(&mut cluster.create_client(), 4);
     (0..4).for_each(|node| cluster.kill_node(node));
-    // Node 0 campaigns first, and listens on the address of the worker instead of its own.
-    let options = format!("{CLUSTER} --listen {}", cluster.get_address(3));
+    // Node 0 campaigns first, and listens on a host that the cluster file lacks.
+    let address = cluster.get_address(0).replace(".1:", ".9:");
+    let options = format!("{CLUSTER} --listen {address}");
     cluster.restart_node_with_options(0, &options);
     (1..3).for_each(|node| cluster.restart_node(node));
     assert_history(&mut cluster.create_client(), &[run]);

@@ -15,7 +15,8 @@ use crate::log::LogState;
 
 /// A snapshot needs this many new entries, and as many entries before it are kept.
 const MIN_ENTRY_COUNT: u64 = 64;
-/// Fewer entries cause a snapshot if their JSON exceeds this. A restart decodes them all at once.
+/// Fewer entries cause a snapshot if their JSON exceeds the queued models by this. A restart decodes them
+/// all at once, but a snapshot holds those models too, and copies them several times.
 const MAX_REPLAY_BYTES: usize = 4 << 20;
 /// The limit on the entries that are kept for a slow follower.
 const MAX_KEPT_ENTRY_COUNT: u64 = 1 << 14;
@@ -39,8 +40,10 @@ pub async fn compact_log(
         let entry_count = get_applied_index(raft).saturating_sub(get_snapshot_index(raft));
         let has_deletion = state.deleted_runs != deleted_runs;
         let queue_cost = ENTRIES_PER_QUEUED_RUN * state.queue.len() as u64;
-        let has_large_entries =
-            entry_count > 0 && disk.appended_bytes.load(Ordering::Relaxed) > MAX_REPLAY_BYTES;
+        let appended_bytes = disk.appended_bytes.load(Ordering::Relaxed);
+        let has_large_entries = entry_count > 0
+            && appended_bytes > MAX_REPLAY_BYTES
+            && appended_bytes > MAX_REPLAY_BYTES + count_queued_bytes(&state);
         if has_deletion || has_large_entries || entry_count >= MIN_ENTRY_COUNT.max(queue_cost) {
             deleted_runs.clone_from(&state.deleted_runs);
             disk.appended_bytes.store(0, Ordering::Relaxed);
@@ -67,6 +70,11 @@ pub async fn compact_log(
             _ = disk.run_task(|store| store.shrink_file()).await;
         }
     }
+}
+
+fn count_queued_bytes(state: &LogState) -> usize {
+    let texts = (state.queue.iter()).flat_map(|run| run.submission.spec.list_texts());
+    texts.map(|text| text.len()).sum()
 }
 
 /// Returns the number of entries before the snapshot that a live follower lacks. Without them, a follower

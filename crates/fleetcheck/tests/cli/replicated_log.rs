@@ -319,14 +319,15 @@ fn nodes_that_cannot_write_to_stderr_finish_a_run() {
     cluster.run_command("check model.m --deadline 2m", 0);
 }
 
-/// The worker is down, so no missing session shows that the leader accepts no connection.
+/// The worker is removed, so no missing session shows that the leader accepts no connection.
 #[test]
 fn a_leader_that_clients_cannot_reach_hands_over() {
     let sandbox = Sandbox::new(COUNTER);
     let mut cluster = TestCluster::start(&sandbox, 1);
     let run = save_run(&mut cluster.create_client());
-    wait_for_voters(&mut cluster.create_client(), 4);
-    (0..4).for_each(|node| cluster.kill_node(node));
+    sandbox.run_command(&format!("cluster remove 3 {CLUSTER}"), 0);
+    wait_for_voters(&mut cluster.create_client(), 3);
+    (0..3).for_each(|node| cluster.kill_node(node));
     // Node 0 campaigns first, and listens on a host that the cluster file lacks.
     let address = cluster.get_address(0).replace(".1:", ".9:");
     let options = format!("{CLUSTER} --listen {address}");

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use fleetcheck_job::RunSpec;
 use fleetcheck_testkit::seeds::check_seeds;
 
 use super::{World, count_voters, create_node, format_host};
 use crate::config::{CLUSTER_FILE_NAME, ClusterConfig, Role, VoterPolicy};
+use crate::log::{Command, Submission};
 use crate::raft::backup::get_marker_path;
 use crate::raft::import::list_markers;
 use crate::raft::state_machine::read_snapshot;
@@ -539,4 +541,21 @@ fn old_voters_with_a_discarded_generation_defer_to_the_restored_workers() {
 #[test]
 fn old_voters_with_a_discarded_generation_wait_for_late_workers() {
     check_old_voters(Role::Worker, Duration::from_secs(40));
+}
+
+#[test]
+fn a_large_model_causes_no_snapshot_while_it_is_queued() {
+    let mut world = World::with_nodes(3, VoterPolicy::All);
+    world.wait_for_recovery();
+    world.pause_clients();
+    world.run_on_leader(async |leader| {
+        let submission = Submission::new(RunSpec::new("model.m", " ".repeat(5 << 20)));
+        (leader
+            .propose_command(Command::create_submit(submission))
+            .await)
+            .unwrap()
+    });
+    for member in world.observations.borrow().members.values() {
+        assert!(read_snapshot(&member.replica.disk.store).unwrap().is_none());
+    }
 }

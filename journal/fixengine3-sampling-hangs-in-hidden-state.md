@@ -6,5 +6,6 @@
 - **Fix:** They abandon a state that enumerates more than 2^20 elements or characters, except in constants, and count the elements
   against their budget. The layout then stays open.
 - **The same mistake elsewhere:** `\o` did not count the characters of strings, also in the budget of a walk (case `fixengine3-walk-budget-omits-strings`).
-- **Test:** `tla_search::sampling_abandons_an_expensive_state_that_the_view_hides`.
+  The quantifiers of a guard never tested the budget (case `reengine3-sampling-hangs-in-nested-quantifier`).
+- **Test:** `tla_search::sampling_abandons_*`.
 - **Cost:** A specification that enumerates that much in each state has a smaller sample, and may restart with a wider layout.

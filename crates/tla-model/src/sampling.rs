@@ -18,8 +18,8 @@ const MAX_WALK_LENGTH: usize = 160;
 const MAX_SAMPLE_BYTES: usize = 6 << 20;
 /// They also end after this many new states, whose bookkeeping and codes take far more than small values.
 const MAX_SAMPLED_STATE_COUNT: usize = 1 << 15;
-/// That bound applies after this many expansions, so that one state with many successors is not the whole sample.
-const MIN_BOUNDED_EXPANSION_COUNT: usize = 1 << 12;
+/// At most this many new successors of one state count, so that they are not the whole sample.
+const MAX_COUNTED_SUCCESSOR_COUNT: usize = 1 << 12;
 /// The elements that the expansion of one state may enumerate. The search may never reach that state,
 /// if a `VIEW` hides it or a violation precedes it.
 const MAX_ELEMENT_COUNT: u64 = 1 << 20;
@@ -193,9 +193,7 @@ impl<'a> Sampler<'a> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.evaluator.count_bytes() > self.byte_limit
-            || self.states.len() > self.state_limit
-                && self.expansion_count >= MIN_BOUNDED_EXPANSION_COUNT
+        self.evaluator.count_bytes() > self.byte_limit || self.states.len() > self.state_limit
     }
 
     /// Returns an upper bound on the depth of the first violation, which is `u32::MAX` if none is known.
@@ -305,7 +303,10 @@ impl<'a> Sampler<'a> {
 
     fn expand_within_limits(&mut self, index: usize) {
         self.evaluator.element_allowance = Some(MAX_ELEMENT_COUNT);
+        let state_count = self.states.len();
         self.expand_state(index, false);
+        self.state_limit +=
+            (self.states.len() - state_count).saturating_sub(MAX_COUNTED_SUCCESSOR_COUNT);
         let allowance = self.evaluator.element_allowance.take().unwrap_or_default();
         self.has_abandoned_state |= allowance == 0;
         self.evaluator.step_count +=

@@ -166,6 +166,23 @@ Inv == {invariant}"#
 }
 
 #[test]
+fn sampling_abandons_an_expensive_guard_that_the_view_hides() {
+    for quantifier in [r"\A", r"\E"] {
+        let definitions = format!(
+            r"VARIABLES count, ticks
+Count == count' = (count + 1) % 100 /\ UNCHANGED ticks
+Tick == ticks' = ticks + 1 /\ UNCHANGED count
+Scale == ticks = 3 /\ ({quantifier} a, b, c, d \in 1..1000 : a + b + c + d + ticks > 0) /\ Count
+Spec == count = 0 /\ ticks = 0 /\ [][Count \/ Tick \/ Scale]_<<count, ticks>>
+View == count"
+        );
+        let options = "--threads 1 --deadline 120s";
+        let result = check_with_options(&definitions, "VIEW View", options, 0);
+        assert_eq!(result["states"], 100, "{quantifier}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "left: 3")]
 fn known_issue_nested_intervals_as_arguments_are_evaluated_once() {
     let size = (0..24).fold("x".to_owned(), |inner, _| format!("Last(0..{inner})"));

@@ -26,6 +26,9 @@ pub(super) fn evaluate_guard(
 ) -> Fallible<bool> {
     let node = evaluator.resolve_node(node, |node| !matches!(node.kind, NodeKind::Cached(..)))?;
     let test = |evaluator: &mut Evaluator, node: &Node| evaluate_guard(evaluator, node, mode);
+    let test_binding = |evaluator: &mut Evaluator, body: &Node| {
+        evaluator.count_step().and_then(|()| test(evaluator, body))
+    };
     match &node.kind {
         NodeKind::Builtin(Builtin::Or, operands) if mode == GuardMode::Exhaustive => {
             test_nested(evaluator, |evaluator| {
@@ -48,12 +51,13 @@ pub(super) fn evaluate_guard(
             Ok(!evaluator.evaluate_condition(&operands[0])? || test(evaluator, &operands[1])?)
         }
         NodeKind::Binder(Binder::Forall, bounds, body) => {
-            test_universal(evaluator, bounds, body, &test)
+            test_universal(evaluator, bounds, body, &test_binding)
         }
         NodeKind::Binder(Binder::Exists, bounds, body) if mode == GuardMode::Existential => {
-            test_any_binding(evaluator, bounds, |evaluator| test(evaluator, body))
+            test_any_binding(evaluator, bounds, |evaluator| test_binding(evaluator, body))
         }
         NodeKind::Binder(Binder::Exists, bounds, body) => {
+            evaluator.count_step()?;
             let register = &bounds[0].0;
             let set = evaluate_first_bound(evaluator, bounds)?;
             test_nested(evaluator, |evaluator| {

@@ -22,7 +22,7 @@ const MIN_CACHE_BYTES: u64 = 2 << 20;
 const OPEN_LAYOUT_BYTES: usize = 8 << 20;
 /// The caches are measured after this many calls, or this many evaluated nodes.
 const CALLS_PER_CHECK: u32 = 1 << 6;
-const STEPS_PER_CHECK: u64 = 1 << 18;
+const STEPS_PER_CHECK: u64 = 1 << 15;
 /// The profile is updated after this many expanded states and evaluated nodes together.
 const PROFILE_INTERVAL: u64 = 1 << 18;
 

@@ -144,7 +144,7 @@ fn a_variable_with_many_values_fits_little_memory() {
         ],
     );
     assert_values_fit(
-        r"Init == x = 1  Next == \E offset \in 1..20 : x' = (x * 61 + offset) % 300007",
+        r"Init == x = 1  Next == \E offset \in 1..30 : x' = (x * 61 + offset) % 300007",
         &["--threads 1 --memory-limit 64MiB"],
     );
 }

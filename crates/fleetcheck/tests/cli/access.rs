@@ -13,7 +13,7 @@ use crate::replicated_log::wait_for_voters;
 use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
 
 /// A valid frame of the log service: a poll of node 0 with a timeout of one second.
-const POLL_FRAME: [u8; 18] = [0, 0, 0, 14, 0, 0, 0, 0, 5, 0, 1, 0, 0, 0, 0, 1, 0, 0];
+const POLL_FRAME: [u8; 19] = [0, 0, 0, 15, 0, 0, 0, 0, 0, 5, 0, 1, 0, 0, 0, 0, 1, 0, 0];
 
 fn load_network(sandbox: &Sandbox, principal: Principal) -> Network {
     let mut network = Network::load(&sandbox.get_path("cluster"), principal).unwrap();

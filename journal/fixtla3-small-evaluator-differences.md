@@ -12,5 +12,6 @@ Found by an independent, model-run test of the fixes.
 limit of partial functions within a recursive call.
 
 **Test.** `tla_conformance`, with the recorded answers in `quantifier_order.txt` and `differences.txt`.
+The open case has `tla_search::known_issue_a_recursive_function_may_pass_itself_to_an_update`.
 
 **Cost.** None.

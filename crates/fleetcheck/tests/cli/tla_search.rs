@@ -199,3 +199,15 @@ Inv == {size} = 1"
         0,
     );
 }
+
+#[test]
+#[should_panic(expected = "100000 nested levels")]
+fn known_issue_a_recursive_function_may_pass_itself_to_an_update() {
+    let definitions = r"VARIABLE x
+Spec == x = 0 /\ [][UNCHANGED x]_x
+RECURSIVE Sum(_, _)
+Sum(items, count) == IF count = 0 THEN 0 ELSE items[count - 1] + Sum([items EXCEPT ![0] = 1], count - 1)
+Weight[index \in 0..3] == x + 1 + Sum(Weight, index)
+Inv == Weight[3] > 0";
+    check_specification(definitions, "INVARIANT Inv", 0);
+}

@@ -466,7 +466,9 @@ impl VoterPoll {
     /// A third of all nodes may be most of the voters. Only the learners then hold the last commits.
     fn covers_old_voters(&self) -> bool {
         // An old disk from before a restore has an unsettled change too, if its file is the restored one.
-        if self.is_change_interrupted() && self.positions.len() <= self.listed_node_count / 3 {
+        // The file may also be read-only, and list nodes that were removed long ago.
+        let node_count = self.listed_node_count.min(self.nodes.len());
+        if self.is_change_interrupted() && self.positions.len() <= node_count / 3 {
             return false;
         }
         let max_old_count = self.nodes.len() / 3;

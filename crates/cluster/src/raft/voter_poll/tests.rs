@@ -330,3 +330,17 @@ fn an_old_third_counts_every_restored_node_as_missing() {
     };
     assert_eq!(poll.decide(), Decision::Wait(WaitCause::OutdatedLeader));
 }
+
+/// The nodes cannot replace their cluster file, so no removal looks settled.
+#[test]
+fn a_cluster_that_has_shrunk_recovers_with_its_first_cluster_file() {
+    let generation = Generation::default().create_successor(3, RestoreId::default());
+    let mut position = create_position(false, Some(9));
+    position.generations.stored = generation.clone();
+    let poll = VoterPoll {
+        generation,
+        listed_node_count: 9,
+        ..create_poll(3, 3, &vec![position; 3])
+    };
+    assert_eq!(poll.decide(), Decision::Recover);
+}

@@ -7,3 +7,4 @@
 - **Test:** `a_run_that_exhausts_the_leader_is_repeated_on_the_other_workers` in `crates/protocol/tests/scheduler.rs`.
 - **Cost:** A run that fits nowhere can take one more attempt.
 - **Still open:** The answers have no share of the pool. So they can still take the leader past its limit, and end a run that needs its memory too.
+  Test: `workers::known_issue_the_answers_of_a_leader_fit_its_memory_limit`.

@@ -138,7 +138,25 @@ fn a_shorter_path_to_an_overflow_does_not_replace_a_hidden_violation() {
 
 #[test]
 fn an_overflow_does_not_end_the_later_walks() {
-    assert_ticks_are_found(r"ticks \in 3..5 /\ ticks' = ticks * 1000000000");
+    let sandbox = Sandbox::new("");
+    let body = r"INSTANCE Integers
+VARIABLES a, b, c, h
+Init == a = 0 /\ b = 0 /\ c = 0 /\ h = 0
+Next == \/ a' = (a + 1) % 21 /\ UNCHANGED <<b, c, h>>
+        \/ b' = (b + 1) % 21 /\ UNCHANGED <<a, c, h>>
+        \/ c' = (c + 1) % 21 /\ UNCHANGED <<a, b, h>>
+        \/ h' = h + 1 /\ UNCHANGED <<a, b, c>>
+        \/ h' = h - 1 /\ UNCHANGED <<a, b, c>>
+        \/ h' = (IF a = 3 THEN h * h ELSE h) /\ UNCHANGED <<a, b, c>>
+        \/ h' = h + a /\ UNCHANGED <<a, b, c>>
+        \/ h' = (h * 7 + b) % 1000 /\ UNCHANGED <<a, b, c>>
+        \/ h' = h * 1000 /\ UNCHANGED <<a, b, c>>
+View == <<a, b, c>>
+Inv == h < 110 \/ h > 310 \/ a # c";
+    sandbox.write_module("Scaled", body);
+    sandbox.write_file("Scaled.cfg", "INIT Init NEXT Next VIEW View INVARIANT Inv");
+    let output = sandbox.run_command("check Scaled.tla --threads 1 --json", 1);
+    assert_eq!(output.parse_json()["violation"]["property"], "Inv");
 }
 
 #[test]

@@ -308,6 +308,30 @@ Next == \/ count' = count + 1 /\ key' = key /\ table' = [index \in 1..2000 |-> c
 }
 
 #[test]
+#[should_panic(expected = "the answer exceeds the memory limit")]
+fn known_issue_the_answers_of_a_leader_fit_its_memory_limit() {
+    let comments =
+        (0..400_000_u64).map(|it| format!("-- {:016x}\n", it.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+    let sandbox = Sandbox::new(String::from_iter(comments) + COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    cluster.run_command("check model.m", 0);
+    let nodes = 0..cluster.nodes.len();
+    nodes.clone().for_each(|node| cluster.kill_node(node));
+    nodes.for_each(|node| {
+        cluster
+            .restart_node_with_options(node, "--cluster cluster/cluster.toml --memory-limit 32MiB")
+    });
+    cluster.run_command("status 1", 0);
+    let leader = &cluster.nodes[cluster.get_status().leader.node_id as usize];
+    let read_bytes = |label| read_status_bytes(leader.pid, label);
+    let peak_bytes = read_bytes("VmHWM:") - read_bytes("RssFile:");
+    assert!(
+        peak_bytes < 32 << 20,
+        "the answer exceeds the memory limit: {peak_bytes}"
+    );
+}
+
+#[test]
 fn the_copy_of_a_constant_cannot_take_a_worker_past_its_memory_limit() {
     let sandbox = Sandbox::new(COUNTER);
     let module = r"---- MODULE Table ----

@@ -22,6 +22,9 @@ const HANDOVER_DELAY: Duration = Duration::from_secs(5);
 const SESSION_CHECK_FACTOR: u32 = 4;
 /// The number of candidates of each role in one attempt.
 const CANDIDATE_COUNT: usize = 5;
+/// A node that has asked for the leadership on behalf of a client gives it up neither to a coordinator
+/// nor for another client within this time. Otherwise it would move back and forth, and slow the runs.
+const CLIENT_BACKOFF: Duration = Duration::from_secs(300);
 /// In the order of preference.
 const ROLES: [Role; 2] = [Role::Coordinator, Role::Worker];
 
@@ -39,7 +42,7 @@ pub async fn hand_over_leadership(
         let has_coordinator = || {
             !select_candidates(replica, &membership.list_members(), Role::Coordinator).is_empty()
         };
-        while replica.is_leader() && !has_coordinator() {
+        while replica.is_leader() && (!has_coordinator() || is_in_client_backoff(replica)) {
             sleep(replica.timing.heartbeat).await;
         }
         let members = membership.list_members();
@@ -137,6 +140,9 @@ async fn find_worker_successor(
 /// Returns a voter to which a client has reported that it cannot reach this node.
 async fn find_client_successor(replica: &Replica, members: &[MemberStatus]) -> Option<NodeId> {
     let nodes = std::mem::take(&mut *replica.transport.leadership_requests.lock());
+    if is_in_client_backoff(replica) {
+        return None;
+    }
     let requesters = members
         .iter()
         .filter(|member| nodes.contains(&member.node_id));
@@ -144,6 +150,10 @@ async fn find_client_successor(replica: &Replica, members: &[MemberStatus]) -> O
     let candidates = ROLES.map(|role| select_candidates(replica, &requesters, role));
     let nodes = list_connected_nodes(replica, members, &candidates.concat()).await;
     nodes.first().copied()
+}
+
+fn is_in_client_backoff(replica: &Replica) -> bool {
+    (replica.leadership_request.lock()).is_some_and(|(_, time)| time.elapsed() < CLIENT_BACKOFF)
 }
 
 /// Whether a client has recently reported that it cannot reach the leader `vote`.

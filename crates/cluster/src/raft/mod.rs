@@ -206,7 +206,9 @@ impl LogMember {
     /// Asks the leader to hand over to this node, if it has the address that a client cannot reach.
     pub fn request_leadership(&self, unreachable_address: &str) {
         let position = self.replica.get_position();
-        if (position.leader).is_some_and(|leader| leader.address == unreachable_address) {
+        if !self.is_leader()
+            && (position.leader).is_some_and(|leader| leader.address == unreachable_address)
+        {
             *self.replica.leadership_request.lock() = Some((position.term, Instant::now()));
         }
     }

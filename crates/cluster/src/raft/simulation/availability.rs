@@ -369,3 +369,16 @@ fn a_leader_whose_large_messages_to_the_workers_are_lost_hands_over() {
     assert_ne!(world.find_leader(), 0);
     world.wait_for_new_runs();
 }
+
+#[test]
+fn clients_that_cannot_reach_the_leader_cause_one_handover() {
+    // Two clients reach one coordinator each, or one client reaches only a worker.
+    for (reported_nodes, expected_leader) in [(vec![0, 1], 1), (vec![3], 3)] {
+        let mut world = World::with_nodes(4, VoterPolicy::All);
+        world.wait_for_recovery();
+        world.observations.borrow_mut().reported_nodes = reported_nodes;
+        world.advance_time(Duration::from_secs(7));
+        assert_eq!(world.find_leader(), expected_leader);
+        world.assert_stable_term();
+    }
+}

@@ -116,6 +116,8 @@ pub struct Observations {
     pub unreachable_node: Option<NodeId>,
     /// The running nodes that one peer refuses as removed when they start.
     pub refused_nodes: BTreeSet<NodeId>,
+    /// Clients tell these nodes that they cannot reach the leader, whichever node that is.
+    pub reported_nodes: Vec<NodeId>,
     /// The node that the leaders are to remove.
     pub removed_node: Option<NodeId>,
     /// The limit on what the caller of each connection sends.
@@ -204,6 +206,11 @@ async fn run_client(
         sleep(Duration::from_millis(fastrand::u64(..400))).await;
         if observations.borrow().has_continuous_polls {
             member.replica.leadership.record_poll();
+        }
+        if let Some(leader) = member.replica.get_position().leader
+            && (observations.borrow().reported_nodes).contains(&member.replica.node_id)
+        {
+            member.request_leadership(&leader.address);
         }
         let task = observations
             .borrow_mut()

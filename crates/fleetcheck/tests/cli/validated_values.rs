@@ -289,3 +289,21 @@ fn a_declared_model_value_is_no_boolean_constant() {
         sandbox.run_command(&format!("check Main.tla --const Mode=True {option}"), 1);
     }
 }
+
+#[test]
+fn a_string_that_equals_the_name_of_its_argument_is_a_value() {
+    let sandbox = Sandbox::new("");
+    let body = r#"VARIABLE x
+Init == x = ""
+Put(v) == x' = v
+Forward(b) == Put(b)
+Next == \E a \in {"a", "b", "c"} : Put(a) \/ Forward(a)"#;
+    sandbox.write_module("Main", body);
+    sandbox.write_file("Main.cfg", "INIT Init NEXT Next");
+    for (value, expected_exit_code) in [("a", 1), ("b", 1), ("c", 0)] {
+        let line =
+            serde_json::json!({"rule": "Put", "parameters": {"v": "c"}, "state": {"x": value}});
+        sandbox.write_file("log.ndjson", format!("{line}\n"));
+        sandbox.run_command("validate Main.tla log.ndjson", expected_exit_code);
+    }
+}

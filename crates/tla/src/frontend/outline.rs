@@ -95,7 +95,8 @@ fn find_constant_locals(definitions: &[Definition]) -> HashSet<LocalId> {
     locals
 }
 
-/// Maps each parameter of `actions` to the source texts of its arguments.
+/// Maps each parameter of `actions` to the source texts of its arguments. It omits a name that is not
+/// primed, such as `a` in `\E a \in {"a"} : Put(a)`: that has a value, which may equal its text.
 fn list_argument_texts(
     specification: &Specification,
     actions: &[ActionId],
@@ -104,14 +105,41 @@ fn list_argument_texts(
     let mut texts = HashMap::<_, BTreeSet<_>>::new();
     let callers = definitions.iter().filter(|it| it.level >= Level::Action);
     let mut pending = callers.map(|it| &it.body).collect_vec();
-    while let Some(node) = pending.pop() {
-        if let ExprKind::Call(id, arguments) = &node.kind
-            && actions.contains(&Some(*id))
-        {
-            for (parameter, argument) in definitions[*id].parameters.iter().zip(arguments) {
-                let text = specification.get_source_line(argument.span);
-                texts.entry(*parameter).or_default().insert(text);
+    let is_primed = |formula: &Expr, primed_locals: &HashSet<LocalId>| {
+        formula.contains_node(&|node: &Expr| match node.kind {
+            ExprKind::Builtin(Builtin::Prime | Builtin::Unchanged, _) | ExprKind::Lambda(..) => {
+                true
             }
+            ExprKind::Call(id, _) => definitions[id].level >= Level::Action,
+            ExprKind::Local(id, _) => primed_locals.contains(&id),
+            _ => false,
+        })
+    };
+    // A caller comes after its callee, and a `LET` before its body.
+    let mut primed_locals = HashSet::new();
+    while let Some(node) = pending.pop() {
+        match &node.kind {
+            ExprKind::Let(locals, _) => {
+                for (local, definition) in locals {
+                    if is_primed(&definition.body, &primed_locals) {
+                        primed_locals.insert(*local);
+                    }
+                }
+            }
+            ExprKind::Call(id, arguments) => {
+                for (parameter, argument) in definitions[*id].parameters.iter().zip(arguments) {
+                    let is_primed = is_primed(argument, &primed_locals);
+                    primed_locals.extend(is_primed.then_some(*parameter));
+                    if !actions.contains(&Some(*id)) {
+                        continue;
+                    }
+                    let text = specification.get_source_line(argument.span);
+                    if is_primed || !text.chars().all(|it| it.is_alphanumeric() || it == '_') {
+                        texts.entry(*parameter).or_default().insert(text);
+                    }
+                }
+            }
+            _ => {}
         }
         node.visit_children(|child| pending.push(child));
     }

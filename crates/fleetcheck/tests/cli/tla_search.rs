@@ -183,6 +183,19 @@ View == count"
 }
 
 #[test]
+fn sampling_abandons_a_search_for_a_subset_that_a_violation_precedes() {
+    let definitions = r"VARIABLES size, ticks
+Grow == size' = size + 10 /\ UNCHANGED ticks
+Tick == ticks' = (ticks + 1) % 50 /\ UNCHANGED size
+Check == size > 25 /\ (\A subset \in SUBSET (1..size) : 0 \notin subset) /\ Tick
+Spec == size = 0 /\ ticks = 0 /\ [][Grow \/ Tick \/ Check]_<<size, ticks>>
+Inv == ticks < 2";
+    let options = "--threads 1 --memory-limit 128MiB";
+    let result = check_with_options(definitions, "INVARIANT Inv", options, 1);
+    assert_eq!(result["violation"]["length"], 2);
+}
+
+#[test]
 #[should_panic(expected = "left: 3")]
 fn known_issue_nested_intervals_as_arguments_are_evaluated_once() {
     let size = (0..24).fold("x".to_owned(), |inner, _| format!("Last(0..{inner})"));

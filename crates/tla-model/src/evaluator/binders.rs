@@ -124,6 +124,8 @@ pub(super) fn find_subset(
     let mut subsets = elements.into_iter().powerset();
     for subset in subsets.by_ref().take(MAX_SET_SIZE) {
         evaluator.count_step()?;
+        // `test` may also create the complement.
+        evaluator.charge_budget(|it| it.count_elements(base))?;
         let store = evaluator.get_store();
         let start = store.stack.len();
         store.stack.extend(subset);

@@ -267,3 +267,34 @@ fn a_guard_that_blocks_a_step_may_cause_another_violation() {
         );
     }
 }
+
+/// Returns the outcome of a schedule that a fix blocks, in a model with `limit`^2 states from there.
+fn replay_blocked_schedule(limit: u32, goal: &str, options: &str) -> Value {
+    let model = format!(
+        r#"const LIMIT: {limit}; var x: 0..3; counts: array [0..1] of 0..LIMIT - 1;
+        startstate "init" x := 0; clear counts; end;
+        rule "add" x < 3 ==> x := x + 1; end; rule "reset" x = 3 ==> x := 0; end;
+        ruleset i: 0..1 do rule "count" counts[i] := (counts[i] + 1) % LIMIT; end; end;
+        invariant "small" x < 3; liveness "goal" {goal};"#
+    );
+    let sandbox = create_schedule(&model);
+    sandbox.write_file("model.m", model.replace("x < 3 ==>", "x < 2 ==>"));
+    let mut command =
+        sandbox.create_command(&format!("replay model.m schedule.json --json {options}"));
+    crate::support::Output::from(command.output().unwrap()).parse_json()["outcome"].take()
+}
+
+#[test]
+fn a_distant_goal_does_not_make_a_blocked_schedule_undecided() {
+    let goal = "counts[0] = LIMIT - 1 & counts[1] = LIMIT - 1";
+    assert_eq!(
+        replay_blocked_schedule(100_000, goal, "--state-limit 100"),
+        "not-applicable"
+    );
+}
+
+#[test]
+#[should_panic(expected = "not-applicable")]
+fn known_issue_a_blocked_schedule_reports_a_large_stranded_region() {
+    assert_eq!(replay_blocked_schedule(300, "x = 0", ""), "other-violation");
+}

@@ -239,7 +239,21 @@ fn run_schedule<I: Interpreter>(
         let indexes = 0..walk.interpreter.get_properties().len();
         let others = Vec::from_iter(indexes.filter(|&index| !walk.goal.has_property(index)));
         check_lasso(walk, loop_start, &others)?;
-        check_goals(walk, &others, options)?;
+        if result.is_ok() {
+            check_goals(walk, &others, options)?;
+        } else {
+            // The schedule is already shown not to occur. A search without symmetry need not end in
+            // a verified model, so only the interpreter looks for a stranded state.
+            let search_region = &|_: &RegionQuery| Err("the region is too large".to_owned());
+            _ = check_goals(
+                walk,
+                &others,
+                &ReplayOptions {
+                    search_region,
+                    ..*options
+                },
+            );
+        }
     }
     result.map(|_| unfairness)
 }

@@ -209,3 +209,17 @@ fn a_data_directory_that_cannot_be_written_is_invalid() {
     let output = Sandbox::new(COUNTER).run_command("runs --data-dir model.m", 2);
     assert_contains(&output.stderr, "cannot write model.m/runs.lock");
 }
+
+#[test]
+#[should_panic(expected = "the schedule was overwritten")]
+fn known_issue_later_output_follows_an_output_to_any_descriptor() {
+    let sandbox = Sandbox::new(COUNTER);
+    let check = "check model.m --const LIMIT=6 --data-dir data --schedule-out /dev/fd/3";
+    let script = format!("{{ \"$0\" {check}; echo later >&3; }} 3> ci.log");
+    let mut command = std::process::Command::new("sh");
+    command.args(["-c", &script, env!("CARGO_BIN_EXE_fleetcheck")]);
+    command.current_dir(sandbox.get_path("")).output().unwrap();
+    let text = sandbox.read_file("ci.log");
+    assert_contains(&text, "count stays small");
+    assert!(text.starts_with('{'), "the schedule was overwritten");
+}

@@ -15,7 +15,7 @@ requests would need a new connection to the leader.
 **Test.** `simulation::availability::a_leader_whose_large_messages_to_the_workers_are_lost_hands_over` and `replicated_log::a_leader_that_clients_cannot_reach_hands_over`.
 Each fails without its part of the fix.
 
-**Backoff.** At first, a client that reached no coordinator moved the leadership about every 12 s, and five checks took 82 s instead of 29 s. A node that has
+**Backoff.** At first (case `relog3-leadership-alternates-for-cut-off-client`), a client that reached no coordinator moved the leadership about every 12 s, and five checks took 82 s instead of 29 s. A node that has
 asked for the leadership now keeps it for 5 min, unless the workers lose it (`clients_that_cannot_reach_the_leader_cause_one_handover`, which failed before).
 
 **Cost.** Two clients that reach no common node take turns of 5 min. A client that reaches no coordinator has a worker lead.

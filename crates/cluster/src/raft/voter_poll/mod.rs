@@ -363,7 +363,15 @@ impl VoterPoll {
             (forks.iter().rev()).max_by_key(|(_, fork, _)| fork.common_length)?;
         let own_count = self.count_own_side(fork);
         let max_old_count = self.nodes.len() / 3;
-        match (own_count > max_old_count, forks.len() > max_old_count) {
+        // A restore may have undone removals, so that the nodes of the cluster file are the members.
+        let is_discarded = forks
+            .iter()
+            .any(|(_, fork, _)| fork.has_discarded(&self.generation));
+        let max_own_old_count = match is_discarded {
+            true => max_old_count.max(self.listed_node_count / 3),
+            false => max_old_count,
+        };
+        match (own_count > max_own_old_count, forks.len() > max_old_count) {
             (true, false) => None,
             (false, true) => Some(Decision::Defer(node)),
             _ => Some(Decision::Wait(WaitCause::Fork)),
@@ -467,8 +475,10 @@ impl VoterPoll {
     fn covers_old_voters(&self) -> bool {
         // An old disk from before a restore has an unsettled change too, if its file is the restored one.
         // The file may also be read-only, and list nodes that were removed long ago.
-        let node_count = self.listed_node_count.min(self.nodes.len());
-        if self.is_change_interrupted() && self.positions.len() <= node_count / 3 {
+        if self.is_change_interrupted()
+            && self.positions.len() <= self.listed_node_count / 3
+            && 3 * self.positions.len() < 2 * self.nodes.len()
+        {
             return false;
         }
         let max_old_count = self.nodes.len() / 3;

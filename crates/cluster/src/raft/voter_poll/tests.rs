@@ -344,3 +344,30 @@ fn a_cluster_that_has_shrunk_recovers_with_its_first_cluster_file() {
     };
     assert_eq!(poll.decide(), Decision::Recover);
 }
+
+/// The three voters are more than a third of their own 8 nodes, but not of the 9 restored ones.
+#[test]
+fn old_voters_from_after_an_undone_removal_wait_for_the_restored_nodes() {
+    let generation = Generation::default().create_successor(8, RestoreId::default());
+    let mut old = create_position(false, Some(9));
+    old.generations.stored = generation.clone();
+    let mut restored = Position {
+        restore_id: RestoreId::create_random(),
+        common_length: 5,
+        ..create_position(false, Some(9))
+    };
+    (
+        old.content.committed_length,
+        restored.content.committed_length,
+    ) = (10, 10);
+    let mut positions = [vec![old; 3], vec![restored]].concat();
+    expire_grace(&mut positions);
+    let mut poll = VoterPoll {
+        generation,
+        listed_node_count: 9,
+        ..create_poll(3, 8, &positions)
+    };
+    assert_eq!(poll.decide(), Decision::Wait(WaitCause::Fork));
+    poll.positions.remove(&3);
+    assert_eq!(poll.decide(), Decision::Wait(WaitCause::TooFewLogs));
+}

@@ -173,6 +173,20 @@ fn known_issue_exported_terminal_may_fail_within_a_writing_call() {
     sandbox.check_model("--deadlock off", 0);
 }
 
+/// Known issue: Rumur's `isundefined` does not apply to a part of a function's result, so the guard cannot test it.
+#[test]
+#[should_panic(expected = "undefined")]
+fn known_issue_exported_terminal_may_fail_on_an_undefined_result() {
+    let sandbox = Sandbox::new(
+        "type Lock: record owner: 0..1; end; var lock: Lock;
+        function get_lock(): Lock; begin return lock; end;
+        function is_owner(): boolean; begin alias copy: get_lock() do return copy.owner = 1; end; end;
+        startstate begin end; rule begin lock.owner := 1; end; terminal is_owner();",
+    );
+    sandbox.write_file("model.m", sandbox.run_command("export model.m", 0).stdout);
+    sandbox.check_model("--deadlock off", 0);
+}
+
 #[test]
 fn exported_terminal_may_fail_within_a_function() {
     let sandbox = Sandbox::new(

@@ -3,7 +3,9 @@
 use anyhow::Result;
 
 use super::Store;
-use crate::log::{ExportedRun, LogState, Outcome, Run, RunHandle};
+use crate::log::{
+    Command, Deletions, Effect, ExportedRun, LogState, Outcome, Rejection, Run, RunHandle,
+};
 
 /// The effect that the import of a run would have.
 #[derive(Debug, PartialEq, Eq)]
@@ -56,7 +58,9 @@ impl Store {
                 None => Ok(Some(ImportAction::InsertSecondRun)),
             };
         }
-        if state.recent_requests.find_response(submission).is_some() {
+        if state.recent_requests.find_response(submission).is_some()
+            && !exported.origin.is_second_run
+        {
             return Ok(None);
         }
         if exported.run.outcome.is_some() {
@@ -88,6 +92,25 @@ impl Store {
             }
         }
         Ok(None)
+    }
+
+    /// Applies `deletions` to `state`, and records the checksums of the runs that they delete.
+    pub(super) fn import_deletions(
+        &self,
+        state: &mut LogState,
+        deletions: Deletions,
+    ) -> Result<Result<Effect, Rejection>> {
+        let previous = state.clone();
+        let effect = state.apply_command(Command::ImportDeletions(deletions));
+        let ranges = state.deleted_runs.iter();
+        let mut handles = Vec::new();
+        for id in ranges
+            .flat_map(|ids| previous.deleted_runs.gaps(ids))
+            .flatten()
+        {
+            handles.extend(self.find_handle(&previous, id)?);
+        }
+        Ok(effect.and_then(|_| state.apply_command(Command::DeleteHandles(handles))))
     }
 
     /// Returns `handle` with the id that its run has in `state`, which an import changes.
@@ -125,7 +148,7 @@ mod tests {
 
     use super::*;
     use crate::RunId;
-    use crate::log::{Command, MAX_QUEUE_LENGTH, Selection, SelectionError, Submission};
+    use crate::log::{MAX_QUEUE_LENGTH, Selection, SelectionError, Submission};
 
     /// A log whose leader has `term`.
     struct TestLog {
@@ -370,6 +393,32 @@ mod tests {
             current.import_log(&diverged);
             assert_eq!(current.find_run(second), None);
         }
+    }
+
+    #[test]
+    fn a_second_run_is_imported_after_the_deletion_of_its_cancelled_run() {
+        let mut diverged = TestLog::new(1);
+        let first = diverged.save_run();
+        let mut current = diverged.create_fork(2);
+        let second = diverged.import_verdict(first);
+        current.delete_run(first.id);
+        current.import_log(&diverged);
+        assert!(current.find_run(second).is_some_and(|it| has_verdict(&it)));
+        assert_eq!(current.find_run(first), None);
+    }
+
+    #[test]
+    fn an_imported_deletion_concerns_no_other_handle_with_its_id() {
+        let [mut lagging, mut other, mut current] = [1, 2, 3].map(TestLog::new);
+        let handles = [lagging.save_run(), other.save_run()];
+        let mut complete = lagging.create_fork(1);
+        complete.delete_run(1);
+        current.import_log(&lagging);
+        current.import_log(&complete);
+        assert_eq!(
+            handles.map(|it| current.state.is_deleted(it)),
+            [true, false]
+        );
     }
 
     #[test]

@@ -132,7 +132,9 @@ impl Store {
                 Command::ImportRun(exported) => Some(&exported.run.submission.key),
                 _ => None,
             };
-            if key.is_some_and(|key| ended_runs.iter().any(|run| run.submission.key == *key)) {
+            if key.is_some_and(|key| ended_runs.iter().any(|run| run.submission.key == *key))
+                || matches!(command, Command::ImportDeletions(_))
+            {
                 self.flush_ended_runs(&mut ended_runs)?;
             }
             let result = self.apply_command(state, command)?;
@@ -145,7 +147,7 @@ impl Store {
         Ok(responses)
     }
 
-    /// The store must hold every ended run that has the key of `command`.
+    /// The store must hold every ended run that has the key of `command`, or that it may delete.
     fn apply_command(
         &self,
         state: &mut LogState,
@@ -180,6 +182,9 @@ impl Store {
                 }
                 None => Ok(create_effect(state.last_run_id)),
             },
+            Command::ImportDeletions(deletions) => {
+                self.import_deletions(state, deletions.clone())?
+            }
             _ => state.apply_command(command),
         })
     }

@@ -365,3 +365,26 @@ fn the_schedule_of_a_hidden_violation_survives_the_loss_of_a_worker() {
     sandbox.remove_breakpoint();
     assert!(cluster.wait_for_result(run_id, 1)["violation"]["schedule"] == expected);
 }
+
+/// The interpreter evaluates the guard of `Idle` in every state of the walk that it replays.
+#[test]
+#[should_panic(expected = "the check has no verdict")]
+fn known_issue_a_walk_beside_an_expensive_guard_is_confirmed_quickly() {
+    let sandbox = Sandbox::new("");
+    let body = r"VARIABLES a, b, c, ticks
+Init == a = 0 /\ b = 0 /\ c = 0 /\ ticks = 0
+A == a' = (a + 1) % 25 /\ UNCHANGED <<b, c, ticks>>
+B == b' = (b + 1) % 25 /\ UNCHANGED <<a, c, ticks>>
+C == c' = (c + 1) % 25 /\ UNCHANGED <<a, b, ticks>>
+Tick == ticks' = ticks + 1 /\ UNCHANGED <<a, b, c>>
+Jump == ticks > 290 /\ a = 2 /\ b = 3 /\ ticks' \in Nat /\ UNCHANGED <<a, b, c>>
+Idle == ticks > 5 /\ (\A i \in 1..1200, j \in 1..1200 : i + j + ticks > 0) /\ ticks' = ticks /\ UNCHANGED <<a, b, c>>
+Next == B \/ Idle \/ C \/ Jump \/ Tick \/ A
+View == <<a, b, c>>
+Inv == ticks < 300";
+    sandbox.write_module("Ticks", body);
+    sandbox.write_file("Ticks.cfg", "INIT Init NEXT Next VIEW View INVARIANT Inv");
+    let mut command = sandbox.create_command("check Ticks.tla --threads 1 --deadline 5s");
+    let output = Output::from(command.output().unwrap());
+    assert_ne!(output.exit_code, 3, "the check has no verdict");
+}

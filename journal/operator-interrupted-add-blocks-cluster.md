@@ -14,3 +14,5 @@ node that settles it writes the added nodes to its cluster file, with which they
 **Test.** `simulation::availability::an_addition_can_be_repeated_after_a_power_loss`.
 
 **Cost.** None.
+
+**Still open.** On b6de4d8 the case failed once on a loaded machine, with no leader for 50 s, and then passed 6 of 6 runs. The cause is unknown.

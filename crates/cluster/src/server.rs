@@ -27,6 +27,8 @@ use crate::{Generation, NodeId, RunId};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long the cancellation of a simulation waits for its workers to report to a new leader.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long it waits for the first walks of a run that this leader has started.
+const FIRST_WALK_TIMEOUT: Duration = Duration::from_secs(1);
 const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Server {
@@ -217,9 +219,13 @@ impl Server {
         let has_walks = || {
             get_progress()
                 .and_then(|it| it.walks)
-                .is_some_and(|it| it.step_count > 0)
+                .is_some_and(|it| it.walk_count > 0)
         };
-        let deadline = Instant::now() + REPORT_TIMEOUT;
+        let timeout = match self.scheduler.has_complete_progress(run.id) {
+            true => FIRST_WALK_TIMEOUT,
+            false => REPORT_TIMEOUT,
+        };
+        let deadline = Instant::now() + timeout;
         while is_simulating() && !has_walks() && Instant::now() < deadline {
             tokio::time::sleep(REPORT_POLL_INTERVAL).await;
         }

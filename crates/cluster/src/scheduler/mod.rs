@@ -56,6 +56,12 @@ impl Scheduler {
         term.map(|term| term.get_status(run)).unwrap_or_default()
     }
 
+    /// Whether this node is the leader, and no earlier term has started `run`.
+    pub fn has_complete_progress(&self, run: RunId) -> bool {
+        let term = self.terms.borrow().clone();
+        term.is_some_and(|term| !term.inherited_runs.contains(&run))
+    }
+
     /// Returns the least memory limit of the workers that have connected in this term.
     pub fn get_min_memory_limit(&self) -> Option<u64> {
         let term = self.terms.borrow().clone()?;

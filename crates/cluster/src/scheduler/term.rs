@@ -29,6 +29,8 @@ const NODE_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 pub struct Term {
     log: Arc<LogMember>,
     started_at: Instant,
+    /// The runs that had an epoch when this term began.
+    pub inherited_runs: HashSet<RunId>,
     cache: Mutex<RecordCache>,
     proposals: mpsc::UnboundedSender<LogProposal>,
     state: Mutex<State>,
@@ -59,6 +61,8 @@ impl Term {
     ) -> Self {
         let mut cache = RecordCache::default();
         let (records, _) = cache.take_changes(&log.watch_state().borrow(), log.get_build_id());
+        let started_records = records.iter().filter(|record| record.epoch != 0);
+        let inherited_runs = started_records.map(|record| record.run).collect();
         let mut machine = protocol::Scheduler::new(Duration::ZERO, term, records);
         let (workers, coordinators) = list_nodes_by_role(&log);
         machine.set_nodes(workers, coordinators);
@@ -73,6 +77,7 @@ impl Term {
         Self {
             log,
             started_at: Instant::now(),
+            inherited_runs,
             cache: Mutex::new(cache),
             proposals,
             state: Mutex::new(state),

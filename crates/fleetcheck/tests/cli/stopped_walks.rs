@@ -1,10 +1,13 @@
 //! What random walks have found when a run stops.
 
 use std::process::{Child, Stdio};
+use std::time::{Duration, Instant};
 
+use fleetcheck_cluster::log::RunPhase;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::support::{Output, Sandbox, read_after_marker, wait_until};
+use crate::local_cluster::TestCluster;
+use crate::support::{COUNTER, Output, Sandbox, read_after_marker, wait_until};
 
 /// Its only schedule has 2,000 slow steps, so shrinking takes a thousand times as long as a walk.
 const UNSHRINKABLE: &str = r#"
@@ -142,4 +145,48 @@ fn the_walk_of_a_stopped_search_does_not_fail_an_expected_length() {
             expected_status
         );
     }
+}
+
+/// Runs `simulate` with `arguments` on a cluster, and cancels it once `is_ready` holds. Asserts that the
+/// leader does not wait for the 10 s that it gives the workers after a failover.
+fn cancel_simulation(
+    sandbox: &Sandbox,
+    arguments: &str,
+    is_ready: impl Fn(&TestCluster) -> bool,
+) -> serde_json::Value {
+    let cluster = TestCluster::start(sandbox, 1);
+    let (result, duration) = std::thread::scope(|scope| {
+        let simulation = scope.spawn(|| cluster.run_command(&format!("simulate {arguments}"), 3));
+        wait_until(|| is_ready(&cluster));
+        let start_time = Instant::now();
+        cluster.cancel_run(1);
+        let duration = start_time.elapsed();
+        (simulation.join().unwrap(), duration)
+    });
+    assert!(duration < Duration::from_secs(10), "{duration:?}");
+    result
+}
+
+#[test]
+fn a_simulation_without_steps_is_cancelled_quickly() {
+    let result = cancel_simulation(&Sandbox::new(COUNTER), "model.m --max-depth 0", |cluster| {
+        let live = cluster.get_status().live;
+        let walks = live.get_progress(1).and_then(|it| it.walks.as_ref());
+        walks.is_some_and(|walks| walks.walk_count > 0)
+    });
+    assert_eq!(result["simulation"]["steps"], 0);
+    assert_eq!(result["saved"], true);
+}
+
+#[test]
+fn a_simulation_is_cancelled_quickly_within_its_first_walk() {
+    let sandbox = Sandbox::new("");
+    let body = r"VARIABLE x
+Init == x = 0
+Next == (\A i, j, k \in 1..10000 : i + j + k + x > 0) /\ x' = 1 - x";
+    sandbox.write_module("Slow", body);
+    sandbox.write_file("Slow.cfg", "INIT Init NEXT Next");
+    cancel_simulation(&sandbox, "Slow.tla", |cluster| {
+        (cluster.get_status().queue.iter()).any(|run| run.phase == RunPhase::Running)
+    });
 }

@@ -21,12 +21,25 @@ const DRAW_COUNT: usize = 4096;
 pub(crate) struct Confirmation<'a> {
     job: &'a Job,
     oracle: &'a dyn Oracle,
+    /// Whether a step is named after the rule of its counterexample, not after the first action that has it.
+    prefers_fired_rules: bool,
 }
 
 impl<'a> Confirmation<'a> {
     pub fn new(job: &'a Job) -> Self {
-        let oracle = job.model.get_oracle();
-        Self { job, oracle }
+        Self {
+            job,
+            oracle: job.model.get_oracle(),
+            prefers_fired_rules: false,
+        }
+    }
+
+    /// A walk fires few rules in a state. The others may be too expensive for the interpreter.
+    pub fn create_for_walks(job: &'a Job) -> Self {
+        Self {
+            prefers_fired_rules: true,
+            ..Self::new(job)
+        }
     }
 
     /// Confirms `counterexample` or, if it ends in a failure that only strict iteration over a
@@ -212,6 +225,7 @@ impl<'a> Confirmation<'a> {
                 .chain(rules);
         let mut steps = instances.enumerate().map(|(index, instance)| SearchStep {
             instance: encoding.has_source_instances().then_some(instance),
+            preferred_name: self.prefers_fired_rules.then_some(&instance.name),
             is_result: states.get(index).map(|state| {
                 let state = encoding.normalize_state(state);
                 Box::new(move |values: &[Value]| encoding.encode_state(values) == state) as _

@@ -187,7 +187,9 @@ impl Job {
         length: usize,
     ) -> Result<RunResult, JobError> {
         // Only the model of a search with symmetry has failures that the source may not have.
-        if let Some(mut violation) = Confirmation::new(self).confirm_in_any_order(path)? {
+        if let Some(mut violation) =
+            Confirmation::create_for_walks(self).confirm_in_any_order(path)?
+        {
             violation.is_shortest = Some(false);
             (result.verdict, result.incomplete_reason) = (Verdict::Violation, None);
             (result.properties_not_checked).retain(|it| it.name != violation.property);

@@ -66,6 +66,7 @@ fn name_path(text: &str, target: Target, rules: &[u32]) -> Result<Schedule, Stri
     let rules = rules.iter().map(|&rule| &program.rules[rule as usize]);
     let mut steps = (program.start_states[..1].iter().chain(rules)).map(|command| SearchStep {
         instance: Some(&command.instance),
+        preferred_name: None,
         is_result: None,
     });
     (load_text(text).create_interpreter(&StopFlag::default())).name_path(&mut steps, target)

@@ -366,10 +366,8 @@ fn the_schedule_of_a_hidden_violation_survives_the_loss_of_a_worker() {
     assert!(cluster.wait_for_result(run_id, 1)["violation"]["schedule"] == expected);
 }
 
-/// The interpreter evaluates the guard of `Idle` in every state of the walk that it replays.
-#[test]
-#[should_panic(expected = "the check has no verdict")]
-fn known_issue_a_walk_beside_an_expensive_guard_is_confirmed_quickly() {
+/// Checks a specification with the formula `next`, in which `Idle` has an expensive guard in hidden states.
+fn check_with_expensive_guard(next: &str, deadline: &str) -> Output {
     let sandbox = Sandbox::new("");
     let body = r"VARIABLES a, b, c, ticks
 Init == a = 0 /\ b = 0 /\ c = 0 /\ ticks = 0
@@ -379,12 +377,27 @@ C == c' = (c + 1) % 25 /\ UNCHANGED <<a, b, ticks>>
 Tick == ticks' = ticks + 1 /\ UNCHANGED <<a, b, c>>
 Jump == ticks > 290 /\ a = 2 /\ b = 3 /\ ticks' \in Nat /\ UNCHANGED <<a, b, c>>
 Idle == ticks > 5 /\ (\A i \in 1..1200, j \in 1..1200 : i + j + ticks > 0) /\ ticks' = ticks /\ UNCHANGED <<a, b, c>>
-Next == B \/ Idle \/ C \/ Jump \/ Tick \/ A
+Next == NEXT
 View == <<a, b, c>>
 Inv == ticks < 300";
-    sandbox.write_module("Ticks", body);
+    sandbox.write_module("Ticks", &body.replace("NEXT", next));
     sandbox.write_file("Ticks.cfg", "INIT Init NEXT Next VIEW View INVARIANT Inv");
-    let mut command = sandbox.create_command("check Ticks.tla --threads 1 --deadline 5s");
-    let output = Output::from(command.output().unwrap());
+    let arguments = format!("check Ticks.tla --threads 1 --json --deadline {deadline}");
+    Output::from(sandbox.create_command(&arguments).output().unwrap())
+}
+
+#[test]
+fn a_walk_beside_an_expensive_guard_is_confirmed_quickly() {
+    let output = check_with_expensive_guard(r"B \/ Idle \/ C \/ Jump \/ Tick \/ A", "30s");
+    assert_eq!(output.exit_code, 1, "{output:?}");
+    assert_eq!(output.parse_json()["violation"]["property"], "Inv");
+}
+
+/// A schedule tells a step from all others of its action, so the interpreter evaluates every disjunct of `Next`.
+#[test]
+#[should_panic(expected = "the check has no verdict")]
+fn known_issue_a_walk_beside_an_expensive_guard_of_its_own_action_is_confirmed_quickly() {
+    let disjuncts = ["B", "Idle", "C", "Jump", "Tick", "A"].map(|it| format!(r"(a >= 0 /\ {it})"));
+    let output = check_with_expensive_guard(&disjuncts.join(r" \/ "), "5s");
     assert_ne!(output.exit_code, 3, "the check has no verdict");
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fleetcheck_model::Instance;
+use itertools::Itertools;
 
 use super::checks::{Finding, check_step};
 use super::state_checksums::{StateHasher, collect_field_names, create_state_record};
@@ -14,6 +15,9 @@ use crate::{Claim, Effect, Firing, Form, Interpreter, Reference, Schedule, Value
 pub struct SearchStep<'a> {
     /// The instance, if the lowered model has the instances of the source.
     pub instance: Option<&'a Instance>,
+    /// Without `instance`, the declarations with this name are tried first. It must not depend on
+    /// timing, because it selects among the declarations that have the step.
+    pub preferred_name: Option<&'a str>,
     /// Tests whether the variables have the values after the step; `None` if the step fails.
     pub is_result: Option<StateTest<'a>>,
 }
@@ -177,20 +181,24 @@ fn name_step<I: Interpreter>(
                 }
             }
     };
-    declarations.into_iter().find_map(|declaration| {
-        let mut firings = interpreter.fire_declaration(declaration, &indexes, previous);
-        let firing = firings.swap_remove(firings.iter().position(is_match)?);
-        let texts = firing
-            .arguments
-            .iter()
-            .map(|value| value.format_text(notation));
-        let mut reference = catalog.create_reference(declaration, texts);
-        firings.retain(|other| other.arguments == firing.arguments);
-        if let Some(state) = firing.get_successor() {
-            reference.choice = describe_choice(interpreter, state, &firings);
-        }
-        Some((reference, firing.effect))
-    })
+    let has_other_name =
+        |&declaration: &usize| step.preferred_name != Some(&catalog.declarations[declaration].name);
+    declarations
+        .sorted_by_key(has_other_name)
+        .find_map(|declaration| {
+            let mut firings = interpreter.fire_declaration(declaration, &indexes, previous);
+            let firing = firings.swap_remove(firings.iter().position(is_match)?);
+            let texts = firing
+                .arguments
+                .iter()
+                .map(|value| value.format_text(notation));
+            let mut reference = catalog.create_reference(declaration, texts);
+            firings.retain(|other| other.arguments == firing.arguments);
+            if let Some(state) = firing.get_successor() {
+                reference.choice = describe_choice(interpreter, state, &firings);
+            }
+            Some((reference, firing.effect))
+        })
 }
 
 fn hits_cover<I: Interpreter>(interpreter: &I, state: &I::State) -> bool {

@@ -133,7 +133,12 @@ impl Driver {
                     self.advance_search(report)?;
                 }
                 let search = postcard::to_stdvec(&self.search).expect("a search is serializable");
-                (self.report.result, self.has_run_alone) = (StepResult::Solo(search), true);
+                // The log may hold the published levels already, so a new strategy must follow them.
+                let is_abandoned = matches!(self.search.step, Step::Inventory)
+                    || self.logged.strategy.as_ref() != Some(&self.search.ledger.strategy);
+                let entries = is_abandoned.then(|| self.logged.list_tail_entries());
+                self.report.result = StepResult::Solo(search, entries.unwrap_or_default());
+                self.has_run_alone = true;
             }
         }
         Ok(())
@@ -246,22 +251,25 @@ impl Driver {
     }
 
     pub fn advance_round(&mut self, report: Report) -> Result<Advance, EngineError> {
+        let mut update = self.logged.create_empty_update();
         match report.result {
-            StepResult::Solo(_) if std::mem::take(&mut self.has_run_alone) => {}
-            StepResult::Solo(search) => {
-                self.search =
-                    postcard::from_bytes(&search).map_err(describe_error("malformed report"))?;
-                self.publish_progress();
+            StepResult::Solo(search, entries) => {
+                update = self.logged.append_entries(entries);
+                if !std::mem::take(&mut self.has_run_alone) {
+                    self.search = postcard::from_bytes(&search)
+                        .map_err(describe_error("malformed report"))?;
+                    self.publish_progress();
+                }
             }
             _ => self.advance_search(report)?,
         }
         self.round += 1;
         // Until an inventory has succeeded, the members may hold different ledgers.
         if matches!(self.search.step, Step::Inventory) {
-            return Ok(Advance::Continue(self.logged.create_empty_update()));
+            return Ok(Advance::Continue(update));
         }
         let is_finished = matches!(self.search.step, Step::Finished(_));
-        let update = self.logged.extend(&self.search.ledger, is_finished)?;
+        (update.levels).extend(self.logged.extend(&self.search.ledger, is_finished)?.levels);
         Ok(match &self.search.step {
             Step::Finished(summary) => Advance::Finished(summary.clone()),
             _ => Advance::Continue(update),

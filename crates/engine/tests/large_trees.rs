@@ -1,15 +1,18 @@
 //! A search on sets whose decision trees outgrow their limit.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::thread::{self, ThreadId};
 
-use fleetcheck_engine::{Engine, Problem, RandomPlans, Resources, Space, run_alone};
-use fleetcheck_job::{RunSpec, SourceFile, prepare};
+use fleetcheck_engine::{
+    Engine, LedgerEntry, Problem, RandomPlans, Resources, SearchOrder, Space, run_alone,
+};
+use fleetcheck_job::{Job, RunSpec, SourceFile, prepare};
 use fleetcheck_model::{
     DecisionTrees, Description, Expander, FailureId, Learner, LearningError, Model, Outcome,
     PropertyKind,
 };
+use fleetcheck_testkit::members::Cluster;
 
 /// `Sum` reads every counter, so its tree grows throughout the search.
 const SUMS: &str = r"---- MODULE Sums ----
@@ -25,7 +28,9 @@ Next == Sum \/ \E p \in 1..6 : Step(p)
 struct Limited<T> {
     inner: T,
     search_thread: ThreadId,
-    has_failed: Arc<AtomicBool>,
+    /// The calls on that thread that succeed.
+    max_call_count: u32,
+    call_count: Arc<AtomicU32>,
 }
 
 impl<T> Limited<T> {
@@ -33,7 +38,8 @@ impl<T> Limited<T> {
         Limited {
             inner,
             search_thread: self.search_thread,
-            has_failed: self.has_failed.clone(),
+            max_call_count: self.max_call_count,
+            call_count: self.call_count.clone(),
         }
     }
 }
@@ -48,8 +54,9 @@ impl Learner for Limited<Box<dyn Learner>> {
         states: &[u64],
         stop: &Arc<AtomicBool>,
     ) -> Result<bool, LearningError> {
-        if thread::current().id() == self.search_thread {
-            self.has_failed.store(true, Relaxed);
+        if thread::current().id() == self.search_thread
+            && self.call_count.fetch_add(1, Relaxed) >= self.max_call_count
+        {
             return Err(LearningError::TooLarge);
         }
         self.inner.learn_states(states, stop)
@@ -101,8 +108,7 @@ impl Model for Limited<Arc<dyn Model>> {
     }
 }
 
-#[test]
-fn a_search_whose_trees_grow_too_large_finishes_in_the_flat_space() {
+fn prepare_sums() -> Job {
     let mut spec = RunSpec::new("Sums.tla", SUMS);
     spec.config = Some(SourceFile {
         name: "Sums.cfg".into(),
@@ -110,21 +116,17 @@ fn a_search_whose_trees_grow_too_large_finishes_in_the_flat_space() {
     });
     // That makes the search move to sets at once.
     spec.adjustments.set_state_count = Some(u64::MAX.into());
-    let job = prepare(&spec).unwrap();
-    let search_problem = |problem: Problem| {
-        let engine = Engine::new(problem, Resources::new(1, u64::MAX)).unwrap();
-        job.finish(run_alone(&engine, &[], drop).unwrap()).unwrap()
-    };
-    let expected = search_problem(Problem {
-        set_model: None,
-        ..job.get_problem()
-    });
+    prepare(&spec).unwrap()
+}
 
-    let (mut problem, has_failed) = (job.get_problem(), Arc::<AtomicBool>::default());
+/// Returns a problem whose learning fails after `max_call_count` calls, and the counter of the calls.
+fn create_limited_problem(job: &Job, max_call_count: u32) -> (Problem, Arc<AtomicU32>) {
+    let (mut problem, call_count) = (job.get_problem(), Arc::<AtomicU32>::default());
     let limit = Limited {
         inner: (),
         search_thread: thread::current().id(),
-        has_failed: has_failed.clone(),
+        max_call_count,
+        call_count: call_count.clone(),
     };
     problem.hooks.random_plans = Some(RandomPlans {
         seed: 0,
@@ -137,14 +139,45 @@ fn a_search_whose_trees_grow_too_large_finishes_in_the_flat_space() {
         let (model, oracle) = create_model(stop, throttle)?;
         Ok((Arc::new(limit.wrap_value(model)), oracle))
     });
+    (problem, call_count)
+}
+
+#[test]
+fn a_search_whose_trees_grow_too_large_finishes_in_the_flat_space() {
+    let job = prepare_sums();
+    let search_problem = |problem: Problem| {
+        let engine = Engine::new(problem, Resources::new(1, u64::MAX)).unwrap();
+        job.finish(run_alone(&engine, &[], drop).unwrap()).unwrap()
+    };
+    let expected = search_problem(Problem {
+        set_model: None,
+        ..job.get_problem()
+    });
+
+    let (problem, call_count) = create_limited_problem(&job, 0);
     let actual = search_problem(problem);
     assert!(
-        has_failed.load(Relaxed),
+        call_count.load(Relaxed) > 0,
         "the search on sets has learned nothing"
     );
     assert_eq!(actual.execution.unwrap().space, Space::Flat);
     assert_eq!(
         (actual.verdict, actual.states, actual.state_digest),
         (expected.verdict, expected.states, expected.state_digest)
+    );
+}
+
+/// The leader logs such levels while their round runs, so the next strategy must follow them.
+#[test]
+fn the_levels_of_a_strategy_that_a_sole_owner_abandons_are_logged() {
+    let (mut problem, _) = create_limited_problem(&prepare_sums(), 4);
+    problem.order = SearchOrder::Levels;
+    let mut cluster = Cluster::new(&problem, 2);
+    cluster.finish_search().unwrap();
+    let is_strategy = |entry: &LedgerEntry| matches!(entry, LedgerEntry::Strategy(_));
+    let level_counts = Vec::from_iter(cluster.committed.split(is_strategy).map(<[_]>::len));
+    assert!(
+        matches!(level_counts[..], [0, _, set_level_count, _] if set_level_count > 0),
+        "{level_counts:?}"
     );
 }

@@ -280,6 +280,22 @@ impl LoggedLedger {
         Some(tail)
     }
 
+    /// Returns the entries of the last tail that are not logged yet.
+    pub fn list_tail_entries(&self) -> Vec<LedgerEntry> {
+        let update = self.tail.as_ref().map(|(_, tail)| &tail.update);
+        let update = update.filter(|update| update.first_level as usize == self.entry_count);
+        update.map_or(Vec::new(), |update| update.levels.clone())
+    }
+
+    /// Logs the result of [`Self::list_tail_entries`], which may be another member's.
+    pub fn append_entries(&mut self, entries: Vec<LedgerEntry>) -> LedgerUpdate {
+        let mut update = self.create_empty_update();
+        self.levels.extend_from_slice(&entries);
+        self.entry_count += entries.len();
+        update.levels = entries;
+        update
+    }
+
     /// Returns the entries that `ledger` adds. Its levels must equal the logged ones, and include
     /// them all if it `is_complete`.
     pub fn extend(

@@ -116,8 +116,9 @@ pub enum StepResult {
     Audit(AuditReport),
     Liveness(fleetcheck_liveness::Report),
     Predecessor(LeastState),
-    /// The encoded search after the rounds that one member ran alone.
-    Solo(Vec<u8>),
+    /// The encoded search after the rounds that one member ran alone, and the entries that it has
+    /// published meanwhile if the ledger of that search may never log them.
+    Solo(Vec<u8>, Vec<crate::LedgerEntry>),
 }
 
 impl Report {

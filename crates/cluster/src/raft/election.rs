@@ -145,6 +145,10 @@ impl Elections {
                 join_all(Vec::from_iter(calls)).await;
             }
             Decision::Wait(cause) => {
+                // The missing nodes can start only once a cluster file lists them.
+                if cause == WaitCause::TooFewLogs && poll.is_settled_on_lagging_node() {
+                    self.replica.settle_generation(&poll.generation);
+                }
                 let is_missing = |node: &NodeId| !poll.positions.contains_key(node);
                 let missing_nodes = poll.nodes.iter().copied().filter(is_missing);
                 self.report_wait(cause, &Vec::from_iter(missing_nodes));

@@ -5,6 +5,7 @@
 
 mod availability;
 mod host;
+mod interrupted_additions;
 mod restores;
 mod slow_disks;
 mod stale_leaders;

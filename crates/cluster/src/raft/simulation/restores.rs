@@ -18,12 +18,12 @@ use crate::{NodeId, RunId};
 
 impl World {
     /// Stops the clients, and waits until every node holds all entries.
-    fn pause_clients(&mut self) {
+    pub(super) fn pause_clients(&mut self) {
         self.observations.borrow_mut().are_clients_paused = true;
         self.advance_time(Duration::from_secs(3));
     }
 
-    fn resume_clients(&mut self) {
+    pub(super) fn resume_clients(&mut self) {
         self.observations.borrow_mut().are_clients_paused = false;
         self.wait_for_recovery();
     }
@@ -54,26 +54,26 @@ impl World {
         }
     }
 
-    fn copy_logs(&self) -> Vec<Option<Vec<u8>>> {
+    pub(super) fn copy_logs(&self) -> Vec<Option<Vec<u8>>> {
         Vec::from_iter(self.list_nodes().iter().map(|&node| self.copy_log(node)))
     }
 }
 
-fn get_file_path(world: &World, node: NodeId) -> PathBuf {
+pub(super) fn get_file_path(world: &World, node: NodeId) -> PathBuf {
     world.get_log_path(node).with_file_name(CLUSTER_FILE_NAME)
 }
 
-fn wait_for_cluster_files(world: &mut World, node_count: usize) {
+pub(super) fn wait_for_cluster_file(world: &mut World, node: NodeId, node_count: usize) {
     // A blocking thread writes the cluster file, in real time.
+    let path = get_file_path(world, node);
+    while ClusterConfig::load(&path).unwrap().nodes.len() < node_count {
+        world.advance_time(Duration::from_millis(10));
+    }
+}
+
+pub(super) fn wait_for_cluster_files(world: &mut World, node_count: usize) {
     for node in world.list_nodes() {
-        while ClusterConfig::load(&get_file_path(world, node))
-            .unwrap()
-            .nodes
-            .len()
-            < node_count
-        {
-            world.advance_time(Duration::from_millis(10));
-        }
+        wait_for_cluster_file(world, node, node_count);
     }
 }
 

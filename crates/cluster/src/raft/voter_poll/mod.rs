@@ -455,6 +455,17 @@ impl VoterPoll {
             && !self.positions.values().any(is_settled)
     }
 
+    /// Whether a node whose log only lags has settled the candidate's generation. Its cluster file then
+    /// lacks the added nodes, and it never campaigns, so no other node adopts that generation from it.
+    pub fn is_settled_on_lagging_node(&self) -> bool {
+        self.classify_logs().any(|(_, position, relation)| {
+            matches!(relation, Relation::Compatible | Relation::Behind)
+                && position.common_length > 0
+                && position.generations.settled == self.generation
+                && position.generations.stored != self.generation
+        })
+    }
+
     /// Whether every majority of `voters` has a member that answered from a current disk.
     fn covers_every_commit(&self, voters: &BTreeSet<NodeId>) -> bool {
         self.has_all_answers(voters)

@@ -114,6 +114,8 @@ fn load_graph<S: StateSpace>(round: &mut Round<S>) -> RoundResult<LivenessGraph<
     round.visit_shards(|state, shard| {
         shard.states.lock().spill_if_over_budget(&mut state.context)
     })?;
+    // The check has threads of its own.
+    round.threads.stop_threads();
     Ok(LivenessGraph { member, storage })
 }
 
@@ -252,6 +254,10 @@ impl<S: StateSpace> Host<<S::Nodes as NodeSpace>::Set> for EngineHost<'_, S> {
     fn release_memory(&self, byte_count: usize) {
         let memory = &mut *self.storage.memory.lock();
         memory.set_bytes(memory.get_bytes() - byte_count);
+    }
+
+    fn release_thread_memory(&self) {
+        self.destinations.budget.lease.release_thread_memory();
     }
 
     fn write_record(&self, bytes: &[u8]) -> Result<u64, Error> {

@@ -102,6 +102,12 @@ impl<S: StateSpace> Threads<S> {
         }
     }
 
+    /// Ends the other threads until tasks need them again. An idle thread keeps the free memory
+    /// that it caches, and no other can release it.
+    pub fn stop_threads(&mut self) {
+        self.pool = None;
+    }
+
     pub fn iterate_states(&mut self) -> impl Iterator<Item = &mut ThreadState<S>> {
         (self.states.iter_mut()).filter_map(|state| state.get_mut().as_mut())
     }

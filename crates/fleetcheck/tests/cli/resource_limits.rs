@@ -31,6 +31,17 @@ fn the_liveness_graph_of_wide_states_spills() {
 }
 
 #[test]
+fn the_threads_of_a_search_leave_their_memory_to_its_liveness_check() {
+    let sandbox = Sandbox::new(
+        "var bits: array [0 .. 20] of boolean; startstate clear bits; end;
+         ruleset index: 0 .. 20 do fair rule bits[index] := !bits[index]; end; end;
+         liveness bits[0] leadsto !bits[0];",
+    );
+    let result = sandbox.check_model("--threads 5 --space flat --memory-limit 64MiB", 0);
+    assert_eq!(result["states"], 1 << 21);
+}
+
+#[test]
 fn the_digest_of_wide_states_needs_little_memory() {
     let sandbox = Sandbox::new(
         "var x: 0 .. 3; padding: array [0 .. 7999] of 0 .. 1099511627688;
@@ -156,6 +167,16 @@ fn known_issue_many_initial_states_fit_little_memory() {
         r"Init == x \in 1..400000  Next == x' = x",
         &["--threads 1 --memory-limit 64MiB"],
     );
+}
+
+/// The confirmation holds the states, the schedule and the trace of all steps.
+#[test]
+#[should_panic(expected = "out of memory")]
+fn known_issue_a_long_counterexample_fits_little_memory() {
+    let sandbox = Sandbox::new(
+        "var x: 0 .. 100000; startstate x := 0; end; rule x := x + 1; end; invariant x < 100000;",
+    );
+    sandbox.check_model("--threads 1 --memory-limit 64MiB", 1);
 }
 
 /// The trace of its violation has 400,000 changes, which take about 150 MB.

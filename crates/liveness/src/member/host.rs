@@ -26,6 +26,8 @@ pub trait Host<Set>: Sync {
     /// Returns the bytes that can still be charged.
     fn get_free_bytes(&self) -> usize;
     fn release_memory(&self, byte_count: usize);
+    /// Releases the free memory that the calling thread caches, if the process needs it.
+    fn release_thread_memory(&self) {}
     /// Writes `bytes` to disk, and returns their address.
     fn write_record(&self, bytes: &[u8]) -> Result<u64>;
     fn read_record(&self, address: u64) -> Result<Vec<u8>>;

@@ -204,6 +204,7 @@ impl Queue {
                     break;
                 }
                 round.space.get_problem().check_stop()?;
+                round.host.release_thread_memory();
                 match run(worker, task) {
                     Err(Error::OutOfMemory) => {
                         self.failed_tasks.lock().push(task);

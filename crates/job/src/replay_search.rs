@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
 
 use fleetcheck_engine::{
     DeadlockMode, Engine, MemoryLease, Participant, Problem, Resources, Summary, run_alone,
@@ -39,7 +40,7 @@ pub(crate) fn exclude_violation(
     let describe_error = |error: &dyn ToString| format!("a check fails: {}", error.to_string());
     let result = loop {
         let job = prepare_until(&spec, &limits.stop).map_err(|it| describe_error(&it))?;
-        let summary = (run_search(job.get_problem(), &spec.options, limits, lease))
+        let summary = (run_search(job.get_problem(), &spec.options, limits, None, lease))
             .map_err(|it| describe_error(&it))?
             .ok_or_else(|| {
                 format!("a check needs more than {state_limit} states (--state-limit)")
@@ -112,11 +113,12 @@ fn select_check_options(
 }
 
 /// Returns `None` if `problem` has more than [`ReplayLimits::state_limit`] states and no violation
-/// among them. An error says why the search did not end.
+/// among them, or after `timeout`. An error says why the search did not end.
 pub(crate) fn run_search(
     problem: Problem,
     options: &RunOptions,
     limits: &ReplayLimits,
+    timeout: Option<Duration>,
     lease: &Arc<MemoryLease>,
 ) -> Result<Option<Summary>, String> {
     let state_limit = limits.state_limit.map_or(u128::MAX, |limit| limit as u128);
@@ -138,7 +140,11 @@ pub(crate) fn run_search(
         identity: [0; 32],
     };
     let node = &Engine::new(problem, resources).map_err(|error| error.to_string())?;
-    let has_excess = || node.get_progress().state_count > state_limit;
+    let started_at = Instant::now();
+    let has_excess = || {
+        node.get_progress().state_count > state_limit
+            || timeout.is_some_and(|timeout| started_at.elapsed() > timeout)
+    };
     std::thread::scope(|scope| {
         let (sender, receiver) = mpsc::channel();
         let search = move || _ = sender.send(run_alone(node, &[], |_| {}));

@@ -38,8 +38,8 @@ pub struct ReplayArguments {
     /// Check no liveness property but the one that the schedule names
     #[arg(long)]
     skip_liveness: bool,
-    /// The most states to explore for a liveness property [default: no limit], or to exclude moved
-    /// steps [default: 20000000]
+    /// The most states to explore for a liveness property [default: no limit, but a timeout for
+    /// other properties if a step is blocked], or to exclude moved steps [default: 20000000]
     #[arg(long, value_name = "N")]
     state_limit: Option<usize>,
     #[command(flatten)]

@@ -284,17 +284,73 @@ fn replay_blocked_schedule(limit: u32, goal: &str, options: &str) -> Value {
     crate::support::Output::from(command.output().unwrap()).parse_json()["outcome"].take()
 }
 
+const DISTANT_GOAL: &str = "counts[0] = LIMIT - 1 & counts[1] = LIMIT - 1";
+
 #[test]
 fn a_distant_goal_does_not_make_a_blocked_schedule_undecided() {
-    let goal = "counts[0] = LIMIT - 1 & counts[1] = LIMIT - 1";
     assert_eq!(
-        replay_blocked_schedule(100_000, goal, "--state-limit 100"),
+        replay_blocked_schedule(1_000, DISTANT_GOAL, ""),
         "not-applicable"
     );
 }
 
 #[test]
-#[should_panic(expected = "not-applicable")]
-fn known_issue_a_blocked_schedule_reports_a_large_stranded_region() {
+fn a_blocked_schedule_is_undecided_if_a_goal_is_beyond_the_state_limit() {
+    for goal in [DISTANT_GOAL, "x = 0"] {
+        let get_outcome = |options| replay_blocked_schedule(100_000, goal, options);
+        assert_eq!(get_outcome("--state-limit 100"), "undecided");
+        assert_eq!(get_outcome("--skip-liveness"), "not-applicable");
+    }
+}
+
+#[test]
+fn a_blocked_schedule_reports_a_large_stranded_region() {
     assert_eq!(replay_blocked_schedule(300, "x = 0", ""), "other-violation");
+}
+
+/// Without symmetry, the orders of the queue are too many to search.
+#[test]
+fn the_search_for_a_goal_uses_symmetry() {
+    let sandbox = create_schedule(
+        r#"const N: 14; type Process: scalarset(N);
+        var x: 0..3; phases: array [Process] of 0..2; queue: array [0..N - 1] of Process; length: 0..N;
+        startstate "init" x := 0; length := 0; for p: Process do phases[p] := 0; end; end;
+        rule "add" x < 3 ==> x := x + 1; end;
+        ruleset p: Process do
+          rule "enqueue" phases[p] = 0 ==> phases[p] := 1; queue[length] := p; length := length + 1; end;
+          rule "crash" phases[p] = 2 ==> phases[p] := 0; end;
+        end;
+        rule "deliver" length > 0 ==>
+          phases[queue[0]] := 2;
+          for i: 0..N - 2 do if i + 1 < length then queue[i] := queue[i + 1]; end; end;
+          length := length - 1; undefine queue[length];
+        end;
+        invariant "small" x < 3; liveness "all can finish" forall p: Process do phases[p] = 2 end;"#,
+    );
+    let (blocked, limit) = (("x < 3 ==>", "x < 2 ==>"), "--state-limit 20000");
+    let get_outcome =
+        |edits, exit_code| replay_edit(&sandbox, edits, limit, exit_code)["outcome"].take();
+    let edits = [
+        blocked,
+        ("phases[p] = 2 end;", "phases[p] = 2 end & x = 0;"),
+    ];
+    assert_eq!(get_outcome(&edits[..1], 0), "not-applicable");
+    assert_eq!(get_outcome(&edits, 3), "undecided");
+    assert_eq!(get_outcome(&[("x + 1", "(x + 1) % 3")], 0), "gone");
+}
+
+#[test]
+fn a_failure_beyond_a_blocked_schedule_matters_only_if_a_goal_is_not_found() {
+    let sandbox = create_schedule(
+        r#"var x: 0..3; epoch: 0..20; sent: 0..50;
+        startstate "init" x := 0; epoch := 0; sent := 0; end;
+        rule "add" x < 3 ==> x := x + 1; end;
+        rule "renew" epoch := epoch + 1; end;
+        rule "send" sent < 50 ==> sent := sent + 1; end;
+        invariant "small" x < 3; liveness "can finish" sent = 50;"#,
+    );
+    let blocked = ("x < 3 ==>", "x < 2 ==>");
+    replay_edit(&sandbox, &[blocked], "", 0);
+    let report = replay_edit(&sandbox, &[blocked, ("sent = 50", "x = 0")], "", 3);
+    assert_contains(report["message"].as_str().unwrap(), "run-time failure");
 }

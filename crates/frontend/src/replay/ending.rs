@@ -9,7 +9,7 @@ use super::checks::{Decided, Exit, Finding, create_finding, find_exit};
 use super::explanation::{explain_lasso, explain_region};
 use super::goal::Goal;
 use super::lasso::Lasso;
-use super::path::{Path, Step};
+use super::path::Step;
 use super::region::{explore_final_region, explore_region};
 use super::walk::{Halt, Walk};
 use super::{RegionAnswer, RegionQuery, ReplayOptions};
@@ -128,11 +128,13 @@ pub(crate) fn check_lasso<I: Interpreter>(
     walk.record_finding(finding).map(|()| None)
 }
 
-/// Checks the "stays possible" ones of `properties` in the last state.
+/// Checks the "stays possible" ones of `properties` in the last state. For `is_secondary`, see
+/// [`RegionQuery::is_secondary`].
 pub(crate) fn check_goals<I: Interpreter>(
     walk: &mut Walk<I>,
     properties: &[usize],
     options: &ReplayOptions,
+    is_secondary: bool,
 ) -> Result<(), Halt> {
     let has_goal = |&index: &usize| {
         matches!(
@@ -141,21 +143,36 @@ pub(crate) fn check_goals<I: Interpreter>(
         )
     };
     let properties = properties.iter().copied().filter(has_goal).collect();
-    match find_unreachable_goal(walk.interpreter, &walk.path, properties, options)? {
+    match find_unreachable_goal(walk, properties, options, is_secondary)? {
         Some(finding) => walk.record_finding(finding),
         None => Ok(()),
     }
 }
 
 fn find_unreachable_goal<I: Interpreter>(
-    interpreter: &I,
-    path: &Path<I::State>,
+    walk: &Walk<I>,
     properties: Vec<usize>,
     options: &ReplayOptions,
+    is_secondary: bool,
 ) -> Decided<Option<Finding>> {
+    let (interpreter, path) = (walk.interpreter, &walk.path);
     let (outline, state) = (interpreter.get_outline(), &path.states[path.get_length()]);
-    let region = explore_region(interpreter, state, properties, options.state_limit)?;
+    let region = explore_region(
+        interpreter,
+        state,
+        properties,
+        options.state_limit,
+        is_secondary,
+    )?;
     for &index in &region.unmet_goals {
+        // Where states have many successors, a walk gets much further than the sample.
+        if !region.is_complete
+            && !walk.goal.has_property(index)
+            && explore_final_region(interpreter, state, index, options.state_limit)
+                .is_ok_and(|region| region.unmet_goals.is_empty())
+        {
+            continue;
+        }
         let mut finding = create_finding(interpreter, index, PropertyKind::Liveness);
         let answer = match region.is_complete {
             true => RegionAnswer::Unreachable {
@@ -166,6 +183,7 @@ fn find_unreachable_goal<I: Interpreter>(
                 state: &interpreter.describe_state(state),
                 declaration: interpreter.get_properties()[index].declaration,
                 parameters: &finding.violation.parameters,
+                is_secondary,
             })?,
         };
         let fired_rules = match &answer {

@@ -87,6 +87,9 @@ pub struct RegionQuery<'a> {
     pub state: &'a [Value],
     pub declaration: usize,
     pub parameters: &'a [Binding],
+    /// A step is blocked, and the schedule does not claim this property. The model may then be too
+    /// large for any search, so the search has a default timeout.
+    pub is_secondary: bool,
 }
 
 pub enum RegionAnswer {
@@ -239,21 +242,16 @@ fn run_schedule<I: Interpreter>(
         let indexes = 0..walk.interpreter.get_properties().len();
         let others = Vec::from_iter(indexes.filter(|&index| !walk.goal.has_property(index)));
         check_lasso(walk, loop_start, &others)?;
-        if result.is_ok() {
-            check_goals(walk, &others, options)?;
-        } else {
-            // The schedule is already shown not to occur. A search without symmetry need not end in
-            // a verified model, so only the interpreter looks for a stranded state.
-            let search_region = &|_: &RegionQuery| Err("the region is too large".to_owned());
-            _ = check_goals(
-                walk,
-                &others,
-                &ReplayOptions {
-                    search_region,
-                    ..*options
-                },
-            );
-        }
+        check_goals(walk, &others, options, result.is_err()).map_err(|halt| {
+            match (halt, &result) {
+                (Halt::Undecided(reason), Err(Halt::Blocked(cause))) => Halt::Undecided(format!(
+                    "step {} no longer applies: {cause}; but the state before it may violate \
+                     another \"stays possible\" property, which --skip-liveness omits: {reason}",
+                    walk.path.get_length() + 1
+                )),
+                (halt, _) => halt,
+            }
+        })?;
     }
     result.map(|_| unfairness)
 }
@@ -268,6 +266,6 @@ fn check_claim<I: Interpreter>(
     let claimed = Vec::from_iter(indexes.filter(|&index| walk.goal.has_property(index)));
     check_deadlock(walk, DeadlockMode::Off)?;
     let unfairness = check_lasso(walk, loop_start, &claimed)?;
-    check_goals(walk, &claimed, options)?;
+    check_goals(walk, &claimed, options, false)?;
     Ok(unfairness)
 }

@@ -47,12 +47,14 @@ pub(crate) struct Region<I: Interpreter> {
 
 /// Explores from `origin` until the goal of each of `properties` was met, or more than
 /// `state_limit` states were found. The search is a series of seeded random descents, which reach
-/// a distant goal far sooner than a breadth-first search.
+/// a distant goal far sooner than a breadth-first search. With `skips_failures`, a firing that fails
+/// is no error, but leaves the region incomplete.
 pub(crate) fn explore_region<I: Interpreter>(
     interpreter: &I,
     origin: &I::State,
     properties: Vec<usize>,
     state_limit: usize,
+    skips_failures: bool,
 ) -> Decided<Region<I>> {
     let mut region = Region {
         states: StateSet(IndexSet::default()),
@@ -62,7 +64,7 @@ pub(crate) fn explore_region<I: Interpreter>(
     region.insert_state(interpreter, origin)?;
     let mut random = SmallRng::seed_from_u64(0);
     let (mut frontier, mut new_count) = (vec![0], 1);
-    let mut firing_count = 0;
+    let (mut firing_count, mut has_failure) = (0, false);
     while !frontier.is_empty() {
         if firing_count > MAX_FIRING_COUNT {
             // The caller evaluates the guards in each state again.
@@ -80,13 +82,18 @@ pub(crate) fn explore_region<I: Interpreter>(
         };
         let state = I::unpack_state(&region.states.0[frontier.remove(random.random_range(range))]);
         let old_count = region.states.len();
-        firing_count += visit_successors(interpreter, &state, |successor| {
-            region.insert_state(interpreter, &successor)
+        firing_count += visit_successors(interpreter, &state, |successor| match successor {
+            Err(error) if skips_failures && !error.is_limit => {
+                has_failure = true;
+                Ok(())
+            }
+            Err(error) => Err(describe_failure(&error)),
+            Ok(successor) => region.insert_state(interpreter, &successor),
         })?;
         new_count = region.states.len() - old_count;
         frontier.extend(old_count..region.states.len());
     }
-    region.is_complete = true;
+    region.is_complete = !has_failure;
     Ok(region)
 }
 
@@ -116,6 +123,7 @@ pub(crate) fn explore_final_region<I: Interpreter>(
         }
         let mut successors = Vec::new();
         firing_count += visit_successors(interpreter, &state, |successor| {
+            let successor = successor.map_err(|error| describe_failure(&error))?;
             successors.extend((successor != state).then_some(successor));
             Ok(())
         })?;
@@ -125,22 +133,22 @@ pub(crate) fn explore_final_region<I: Interpreter>(
             None => break,
         }
     }
-    explore_region(interpreter, &state, vec![property], state_limit)
+    explore_region(interpreter, &state, vec![property], state_limit, false)
 }
 
 /// Returns the number of rule instances that it evaluated.
 fn visit_successors<I: Interpreter>(
     interpreter: &I,
     state: &I::State,
-    mut visit: impl FnMut(I::State) -> Decided<()>,
+    mut visit: impl FnMut(Result<I::State, EvaluationError>) -> Decided<()>,
 ) -> Decided<usize> {
     let mut firing_count = 0;
     for declaration in 0..interpreter.get_outline().rules.len() {
         for firing in interpreter.fire_declaration(declaration, &[], Some(state)) {
             firing_count += 1;
             match firing.effect {
-                Effect::Fired(successor) => visit(successor)?,
-                Effect::Failed(error) => return Err(describe_failure(&error)),
+                Effect::Fired(successor) => visit(Ok(successor))?,
+                Effect::Failed(error) => visit(Err(error))?,
                 Effect::Disabled | Effect::Pruned(_) => {}
             }
         }

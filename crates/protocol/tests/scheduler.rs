@@ -53,6 +53,17 @@ impl Harness {
         harness
     }
 
+    /// Connects one of `worker_count` workers for each of `memory_limits`, and starts one run at full width.
+    fn with_memory_limits(worker_count: NodeId, memory_limits: &[u64]) -> Self {
+        let mut harness = Self::new(worker_count, 0, 0);
+        for (node, &memory_limit) in (0..).zip(memory_limits) {
+            harness.connect_node_with_memory(node, memory_limit);
+        }
+        (harness.scheduler).handle_log_change(harness.now, vec![create_record(1)], &[]);
+        harness.advance_seconds(5);
+        harness
+    }
+
     fn set_worker_count(&mut self, count: NodeId) {
         (self.scheduler).set_nodes((0..count).collect(), [COORDINATOR].into());
     }
@@ -62,13 +73,17 @@ impl Harness {
     }
 
     fn connect_node(&mut self, node: NodeId) {
+        self.connect_node_with_memory(node, 1);
+    }
+
+    fn connect_node_with_memory(&mut self, node: NodeId, memory_limit: u64) {
         let hello = Hello {
             peer: Peer {
                 id: create_id(node),
                 address: String::new(),
             },
             thread_count: 1,
-            memory_limit: 1,
+            memory_limit,
             runs: BTreeMap::new(),
         };
         self.connected.insert(node);
@@ -197,6 +212,40 @@ fn a_run_is_repeated_without_a_member_whose_disk_is_full() {
     harness.exhaust_member(1, 1);
     harness.assert_members(1, &[0, 2]);
     harness.exhaust_member(1, 2);
+    assert!(harness.ended_runs.contains(&1));
+}
+
+#[test]
+fn a_run_is_repeated_on_the_workers_with_more_memory() {
+    let mut harness = Harness::with_memory_limits(5, &[128, 64, 130, 1024, 1030]);
+    harness.exhaust_member(1, 0);
+    harness.assert_members(1, &[3, 4]);
+    harness.exhaust_member(1, 3);
+    assert!(harness.ended_runs.contains(&1));
+}
+
+#[test]
+fn a_run_tries_the_larger_workers_before_it_waits_for_a_missing_one() {
+    let mut harness = Harness::with_memory_limits(3, &[128, 1024]);
+    harness.exhaust_member(1, 0);
+    harness.assert_members(1, &[1]);
+    harness.exhaust_member(1, 1);
+    harness.assert_members(1, &[]);
+    harness.connect_node_with_memory(2, 128);
+    harness.advance_seconds(10);
+    harness.assert_members(1, &[0, 1, 2]);
+}
+
+#[test]
+fn a_run_gets_the_excluded_workers_again_if_another_has_returned() {
+    let mut harness = Harness::with_memory_limits(3, &[128, 1024]);
+    harness.exhaust_member(1, 0);
+    harness.connect_node_with_memory(2, 1024);
+    harness.advance_seconds(10);
+    harness.assert_members(1, &[1, 2]);
+    (0..2).for_each(|_| harness.exhaust_member(1, 1));
+    harness.assert_members(1, &[0, 1, 2]);
+    harness.exhaust_member(1, 1);
     assert!(harness.ended_runs.contains(&1));
 }
 

@@ -1,5 +1,5 @@
 //! What happens to a run that lacks memory or disk space. It ends only if no other run, no missing or
-//! late worker, no single full disk and no client of the leader can have been the cause.
+//! late worker, no single full disk, no small worker and no client of the leader can have been the cause.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -25,8 +25,10 @@ pub struct Exhaustion {
     pub has_lost_member: bool,
     /// The smallest epoch since the run last lost its files. States that were placed then may not have moved.
     min_member_count: Option<usize>,
-    /// The nodes that the attempt avoids: those with little free disk space, coordinators beside a worker, and the leader.
+    /// The nodes that the attempt avoids: those with little free disk space or memory, coordinators beside a worker, and the leader.
     excluded_nodes: BTreeSet<NodeId>,
+    /// The candidates in the last attempt that failed without excluding any.
+    tried_nodes: BTreeSet<NodeId>,
     disturbed_count: u32,
     wait: Option<Wait>,
 }
@@ -94,6 +96,10 @@ impl Exhaustion {
         if !has_lost_member && !is_disturbed {
             let max_fault_count = (context.workers.len() + context.coordinators.len()) / 3;
             let full_nodes = (context.registry).list_full_disks(&usable_nodes, max_fault_count);
+            let small_nodes = (context.registry).list_small_workers(&usable_nodes, reporter);
+            if self.excluded_nodes.is_empty() {
+                self.tried_nodes.clone_from(&candidates);
+            }
             let coordinators = &usable_nodes & &context.coordinators;
             if !coordinators.is_empty() && coordinators != usable_nodes {
                 self.excluded_nodes.extend(coordinators);
@@ -102,6 +108,12 @@ impl Exhaustion {
             } else if context.leader_node == Some(reporter) && usable_nodes.len() > 1 {
                 // The leader's answers to clients take memory that no run can spill.
                 self.excluded_nodes.insert(reporter);
+            } else if small_nodes.contains(&reporter) && small_nodes != usable_nodes {
+                // One member confirms a counterexample, and may hold all sets.
+                self.excluded_nodes.extend(small_nodes);
+            } else if !candidates.is_subset(&self.tried_nodes) {
+                // The new workers may suffice together with the excluded ones.
+                self.excluded_nodes.clear();
             } else if context.has_missing_workers() {
                 self.wait = Some(Wait {
                     outcome,

@@ -117,6 +117,20 @@ impl WorkerRegistry {
         full_disks.map(|disk| disk.1).collect()
     }
 
+    /// Returns those of `nodes` whose memory limit exceeds that of `reference` by at most an eighth.
+    /// The default limits of equal machines differ slightly.
+    pub fn list_small_workers(
+        &self,
+        nodes: &BTreeSet<NodeId>,
+        reference: NodeId,
+    ) -> BTreeSet<NodeId> {
+        let get_limit = |node: &NodeId| Some(self.entries.get(node)?.hello.memory_limit);
+        let max_limit = get_limit(&reference).map(|limit| limit.saturating_add(limit / 8));
+        (nodes.iter().copied())
+            .filter(|node| get_limit(node) <= max_limit)
+            .collect()
+    }
+
     /// Returns the entry of `worker`, if it is the node's current process and has a session.
     pub fn find_connected(&mut self, worker: WorkerId) -> Option<&mut Entry> {
         self.entries

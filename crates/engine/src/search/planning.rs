@@ -447,8 +447,8 @@ impl PlanningSchedule {
         if interruption == Interruption::LargeDecisionTrees {
             if problem.tuning.space.is_some() {
                 let cause = SetError::LargeDecisionTrees;
-                return Err(EngineError::Exhausted(format!(
-                    "--space sets cannot go on: {cause}"
+                return Err(EngineError::LimitReached(format!(
+                    "--space sets cannot go on: {cause}; use --space auto"
                 )));
             }
             self.has_large_trees = true;

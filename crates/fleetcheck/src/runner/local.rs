@@ -62,6 +62,7 @@ pub fn search_locally(
     };
     let mut ledger = Vec::new();
     let outcome = supervise_search(&execution, &mut ledger, stop);
+    let is_limit_reached = matches!(outcome, Err(EngineError::LimitReached(_)));
     let reason = match (outcome, stop.get_reason()) {
         (Ok(Err(JobError::Stopped)), _) => describe_stop(),
         (Ok(result), _) => return Ok(Attempt::Ended(result?)),
@@ -71,7 +72,11 @@ pub fn search_locally(
     };
     let result = execution.describe_stop(&ledger, reason);
     let Some(walks) = execution.get_progress().walks else {
-        return Ok(Attempt::Resumable(result));
+        // More memory or disk space would not let such a run continue.
+        return Ok(match is_limit_reached {
+            true => Attempt::Ended(result),
+            false => Attempt::Resumable(result),
+        });
     };
     let mut result = result.adopt_walks(Some(&walks.result));
     result.restore_trace(spec)?;

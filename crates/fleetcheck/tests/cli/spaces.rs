@@ -233,6 +233,40 @@ fn a_count_overflow_waits_for_no_missing_worker() {
     assert_ne!(result["has_unconfirmed_violation"], true);
 }
 
+/// The decision tree of `Inv` has a leaf for each of the 8^12 states.
+fn create_large_tree_sandbox() -> Sandbox {
+    let sandbox = Sandbox::new("");
+    let body = r"VARIABLE digits
+Init == digits = [index \in 1..12 |-> 0]
+Next == \E index \in 1..12 : digits' = [digits EXCEPT ![index] = (@ + 1) % 8]
+Inv == {digits[index] : index \in 1..12} # {8}";
+    sandbox.write_module("Digits", body);
+    sandbox.write_file("Digits.cfg", "INIT Init NEXT Next INVARIANT Inv");
+    sandbox
+}
+
+#[test]
+fn large_decision_trees_are_not_reported_as_a_lack_of_memory() {
+    let sandbox = create_large_tree_sandbox();
+    let output = sandbox.run_command(&format!("check Digits.tla {SET_OPTIONS}"), 3);
+    assert!(!output.stderr.contains("To resume"), "{}", output.stderr);
+    assert_contains(&output.stdout, "too many combinations of values");
+    assert_contains(&output.stdout, "use --space auto");
+}
+
+#[test]
+fn large_decision_trees_wait_for_no_missing_worker() {
+    let sandbox = create_large_tree_sandbox();
+    let cluster = crate::local_cluster::TestCluster::start(&sandbox, 2);
+    cluster.kill_node(cluster.workers[1]);
+    let command = format!("check Digits.tla {SET_OPTIONS} --deadline 200s");
+    let result = cluster.run_command(&command, 3);
+    assert_contains(
+        result["incomplete_reason"].as_str().unwrap(),
+        "too many combinations of values",
+    );
+}
+
 #[test]
 #[should_panic(expected = "the search stays flat")]
 fn known_issue_a_specification_moves_to_sets_in_little_memory() {

@@ -15,6 +15,14 @@
   over the fields, so without symmetry an exact digest is the sum of such terms over all states. With symmetry it must be the same sum, which is a
   permanent-like sum over the group for each stored state. A hash of the canonical form is cheap and exact, but differs from the digest of
   `--symmetry off`, which is how a user tests that a `SYMMETRY` is sound. No verdict or count depends on the digest.
+- **Why the other designs trade one broken promise for another** (by reasoning; none was built):
+  - A term that is equal within an orbit, such as the least hash of a state's images, is exact under symmetry, and colour refinement finds it quickly. But
+    `--symmetry off` needs the same term, and then `{x = a}` and `{x = b}` collide. That is the case in which the user suspects an unsound `SYMMETRY`.
+  - A weight per position within the orbit, with a known sum, repairs that. But it needs the canonical form of every state, which sets can give
+    only by enumeration. `--symmetry off` would lose sets, and with them the models that only sets can finish.
+  - With a product term per state, the orbit of "`next` is one cycle through all nodes" has the digest `sum over cycles of the product of w[i, next[i]]`.
+    That is the Hamiltonian cycle polynomial, which is #P-hard to evaluate. So no general method is polynomial in the number of values.
+  - No digest at all for a large group gives no wrong answer, but loses the changes that the partial digest does show.
 - **Test:** `tla_results::different_orbits_have_different_digests_with_and_without_symmetry`.
 - **Cost:** One term per image and stored state. With 24 permutations, a check of 4.9 million small states took 71 s of CPU time instead of 51 s, in
   single runs on a busy machine. Digests under `SYMMETRY` differ from those of earlier versions.

@@ -28,5 +28,6 @@ help, because the images may be any number of additions old.
 **Test.** `cluster_file::clients_refuse_the_credential_of_a_removed_node` checks that a client records the generation.
 `node_changes::a_run_that_restored_machine_images_confirm_is_kept`,
 `log_recovery::a_late_log_keeps_its_runs_after_a_new_cluster_has_accepted_one` and `store::imports::tests` check the import.
+`node_changes::known_issue_a_run_that_restored_machine_images_confirm_keeps_its_id` shows the changed id.
 
 **Cost.** A snapshot holds one range per leader that accepted runs. A handle selects nothing between the end of the old leader and the import.

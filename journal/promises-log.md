@@ -45,3 +45,5 @@ leader are at most a third of the announcer's members, and their logs share an e
 |---|---|
 | No leader with a sole coordinator from two restores ago | [Fixed](image-of-only-voter-blocks-election.md) |
 | With 3 coordinators and 1 worker, killing each node that takes a run loses the quorum | Outside the fault model, in which one of four nodes fails. Without a quorum the run waits. |
+| With `--voters coordinators`, all coordinators return from before a restore with their later cluster file, and no leader is elected | Reproduced, and as documented: they are all the voters, and wait for the restored file. Each logs that advice, and no log is renamed. |
+| A clock that is set back between two restores | A third of old disks from between them replaces no log: `a_clock_that_was_set_back_between_two_restores_does_not_undo_the_second`. By reading, the second restore then has the protection of one that is not recorded: if the lost history had tripled, one of its nodes ends it, and its logs are renamed for an import. |

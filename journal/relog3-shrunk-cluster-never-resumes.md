@@ -11,4 +11,4 @@ Case `relog3-shrunk-cluster-never-resumes`, found by an independent, model-run t
 **Test.** `voter_poll::tests::a_cluster_that_has_shrunk_recovers_with_its_first_cluster_file`, which failed before.
 
 **Cost.** Old disks from after removals that a restore has undone get the same inputs, while no restored node answers. They resume if they are two thirds of their own nodes.
-This is a known issue: `voter_poll::tests::known_issue_old_disks_from_after_many_undone_removals_wait_for_the_restored_nodes`.
+[A later fix](old-disks-repeat-undone-removals.md) tells most of them apart.

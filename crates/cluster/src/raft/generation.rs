@@ -16,11 +16,13 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Duration, Instant};
 
+use super::lost_removals::record_listed_removals;
 use super::membership_manager::MembershipManager;
 use super::messages::{Announcement, Generations};
 use super::replica::Replica;
 use super::term::Term;
 use crate::config::NodeConfig;
+use crate::store::Store;
 use crate::{Generation, NodeId};
 
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(60);
@@ -194,15 +196,18 @@ impl GenerationFence {
     }
 
     fn spawn_file_update(&self, update: FileUpdate) -> JoinHandle<()> {
-        let config = self.replica.config.clone();
+        let (config, disk) = (self.replica.config.clone(), self.replica.disk.clone());
         tokio::task::spawn_blocking(move || {
             let FileUpdate {
                 generation,
                 nodes,
                 removed_nodes,
-            } = &update;
-            if let Err(error) = config.record_change(generation, nodes, removed_nodes) {
+            } = update;
+            if let Err(error) = config.record_change(&generation, &nodes, &removed_nodes) {
                 tracing::warn!("{error:#}; copy the current cluster file to this node");
+            } else if !removed_nodes.is_empty() {
+                let record = move |store: &Store| record_listed_removals(store, &removed_nodes);
+                tokio::spawn(async move { disk.run_task(record).await });
             }
         })
     }

@@ -1,8 +1,13 @@
 //! Detects that a restore has undone removals that this node's log holds.
 //!
 //! The leader may be one of the removed nodes, whose credential this node refuses, so it asks the others.
+//! If it refuses them all, only its cluster file shows the restore, by lacking removals that it once listed.
 
+use std::collections::BTreeSet;
+
+use anyhow::Result;
 use futures::future::join_all;
+use redb::Durability;
 use tokio::time::sleep;
 
 use super::generation::OutdatedLog;
@@ -10,6 +15,26 @@ use super::history::Relation;
 use super::membership_manager::MembershipManager;
 use super::messages::{Reply, Request};
 use super::replica::Replica;
+use crate::NodeId;
+use crate::store::{Store, write_record};
+
+const LISTED_REMOVALS_RECORD: &str = "listed_removals";
+
+/// Returns the nodes that this node's cluster file has ever listed as removed.
+pub fn read_listed_removals(store: &Store) -> Result<BTreeSet<NodeId>> {
+    Ok((store.read_record(LISTED_REMOVALS_RECORD)?).unwrap_or_default())
+}
+
+/// Records that this node's cluster file durably lists `nodes` as removed.
+pub fn record_listed_removals(store: &Store, nodes: &BTreeSet<NodeId>) -> Result<()> {
+    let recorded = read_listed_removals(store)?;
+    if nodes.is_subset(&recorded) {
+        return Ok(());
+    }
+    store.write(Durability::Immediate, |transaction| {
+        write_record(transaction, LISTED_REMOVALS_RECORD, &(&recorded | nodes))
+    })
+}
 
 /// Calls [`replace_forked_log`] while this node has no leader, and its cluster file lacks a removal.
 pub async fn monitor_removals(replica: &Replica, membership: &MembershipManager) -> anyhow::Error {

@@ -20,6 +20,7 @@ use super::history::LogSummary;
 use super::leadership::Leadership;
 use super::link::{Connector, Links};
 use super::log_store::LogStore;
+use super::lost_removals::read_listed_removals;
 use super::messages::{Generations, Position, Reply, Request};
 use super::router::Router;
 use super::state_machine::{Raft, StateMachine};
@@ -73,6 +74,8 @@ pub struct Replica {
     pub replacement_cause: watch::Sender<Option<OutdatedLog>>,
     /// This process started on a log without a marker file. See the `backup` module.
     is_restored: bool,
+    /// The nodes that the cluster file listed as removed at some time before this process started.
+    pub listed_removals: BTreeSet<NodeId>,
     /// This node has started an election from a backup, and the log does not record that restore yet.
     pub is_restore_pending: AtomicBool,
     /// A peer has refused this node's credential as that of a removed node.
@@ -129,6 +132,7 @@ impl Replica {
         let has_log = raft.data_metrics().borrow_watched().last_log.is_some();
         Ok(Self {
             is_restored: has_log && !has_marker(&disk.store)?,
+            listed_removals: read_listed_removals(&disk.store)?,
             node_id,
             config,
             raft,

@@ -357,6 +357,52 @@ fn an_old_disk_follows_a_leader_whose_removal_a_restore_has_undone() {
     wait_for_voters(&mut client, 4);
 }
 
+/// Shrinks 4 nodes to node 0, restores a backup from before that, and restarts node 0 with its old disk and
+/// the cluster file in `directory`. The file in `shrunk` is from the time of that disk.
+fn check_old_disk_after_undone_removals(directory: &str) {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    let run = save_run(&mut cluster.create_client());
+    wait_for_voters(&mut cluster.create_client(), 4);
+    copy_cluster_files(&sandbox, "restored");
+    let backup = copy_log(&cluster, 1);
+    for node in 1..4 {
+        wait_until(|| cluster.create_client().remove_node(node as u64).is_ok());
+        wait_until(|| std::net::TcpStream::connect(cluster.get_address(node)).is_err());
+    }
+    sandbox.run_command(&format!("delete 1 {CLUSTER}"), 0);
+    cluster.kill_node(0);
+    let old_log = std::fs::read(cluster.get_log_path(0)).unwrap();
+    copy_cluster_files(&sandbox, "shrunk");
+
+    (0..4).for_each(|node| std::fs::remove_file(cluster.get_log_path(node)).unwrap());
+    std::fs::remove_file(cluster.get_log_path(1).with_extension("used")).unwrap();
+    std::fs::write(cluster.get_log_path(1), backup).unwrap();
+    (0..4).for_each(|node| cluster.restart_node_with_options(node, "--cluster restored"));
+    let mut client = cluster.create_client_in("restored");
+    wait_until(|| client.list_runs(9).is_ok_and(|runs| runs.len() == 1));
+    wait_for_voters(&mut client, 4);
+
+    cluster.kill_node(0);
+    std::fs::write(cluster.get_log_path(0), old_log).unwrap();
+    cluster.restart_node_with_options(0, &format!("--cluster {directory}"));
+    wait_for_log_line(&sandbox, 0, "polled the voters");
+    let output = sandbox.read_file("cluster/node-0/node.log");
+    assert!(!output.contains("decision=Recover"), "the old disk resumes");
+    assert_history(&mut cluster.create_client_in("restored"), &[run]);
+}
+
+#[test]
+fn an_old_disk_with_the_restored_cluster_file_does_not_repeat_undone_removals() {
+    check_old_disk_after_undone_removals("restored");
+}
+
+#[test]
+#[should_panic(expected = "the old disk resumes")]
+fn known_issue_an_old_disk_with_its_own_cluster_file_does_not_repeat_undone_removals() {
+    check_old_disk_after_undone_removals("shrunk");
+}
+
 #[test]
 fn cluster_up_waits_for_a_port_that_an_exiting_node_holds() {
     let sandbox = Sandbox::new(COUNTER);

@@ -211,6 +211,21 @@ fn a_run_that_restored_machine_images_confirm_is_kept() {
     assert_history(&mut client, &[expected]);
 }
 
+#[test]
+#[should_panic(expected = "the id selects another run")]
+fn known_issue_a_run_that_restored_machine_images_confirm_keeps_its_id() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut grown = GrownCluster::start(&sandbox);
+    grown.isolate_restored_images();
+    let run = save_run(&mut grown.cluster.create_client_in("old"));
+    grown.signal_added_nodes(Signal::CONT);
+    let mut client = grown.cluster.create_client_in("current");
+    wait_for_voters(&mut client, 12);
+    wait_for_imports(&grown.cluster);
+    let status = client.wait_for_run(run.id.into(), Duration::ZERO).unwrap();
+    assert_eq!(status.run, run, "the id selects another run");
+}
+
 /// The founders make more changes than the cluster has, so only the ids tell the generations apart.
 #[test]
 fn restored_machine_images_that_change_their_nodes_replace_no_current_log() {

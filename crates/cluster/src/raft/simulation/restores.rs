@@ -9,9 +9,11 @@ use fleetcheck_testkit::seeds::check_seeds;
 
 use super::{World, count_voters, create_node, format_host};
 use crate::config::{CLUSTER_FILE_NAME, ClusterConfig, Role, VoterPolicy};
+use crate::generation::RestoreId;
 use crate::log::{Command, Submission};
 use crate::raft::backup::get_marker_path;
 use crate::raft::import::list_markers;
+use crate::raft::membership::MembershipEdit;
 use crate::raft::state_machine::read_snapshot;
 use crate::raft::{SessionTerm, WorkerLineage};
 use crate::{NodeId, RunId};
@@ -129,6 +131,15 @@ fn a_backup_is_replaced_whole_if_a_second_formation_has_runs() {
 
 /// Grows a cluster from 6 nodes to 7, and restores an earlier backup on the first `restored_count`.
 pub(super) fn restore_before_addition(voters: VoterPolicy, restored_count: u64) -> World {
+    restore_after_clock_change(voters, restored_count, None)
+}
+
+/// With `earlier_restore_ms`, the lost history records a restore at that Unix time before its addition.
+fn restore_after_clock_change(
+    voters: VoterPolicy,
+    restored_count: u64,
+    earlier_restore_ms: Option<u64>,
+) -> World {
     let mut world = World::with_nodes(6, voters);
     world.wait_for_recovery();
     world.pause_clients();
@@ -137,6 +148,12 @@ pub(super) fn restore_before_addition(voters: VoterPolicy, restored_count: u64) 
         std::fs::read(get_file_path(&world, 1)).unwrap(),
     );
     let acknowledged = world.observations.borrow().acknowledged.clone();
+    if let Some(time_ms) = earlier_restore_ms {
+        world.run_on_leader(async move |leader| {
+            let edit = MembershipEdit::RecordRestore(RestoreId::create_random(), time_ms);
+            (leader.replica.raft.change_membership(edit, true).await).unwrap();
+        });
+    }
     world.request_addition(7);
     world.resume_clients();
     world.pause_clients();
@@ -181,9 +198,25 @@ fn three_nodes_that_missed_a_restore_do_not_undo_it() {
 
 #[test]
 fn a_node_that_missed_a_restore_does_not_impose_its_later_generation() {
-    let mut world = restore_before_addition(VoterPolicy::All, 5);
-    (0..5).for_each(|node| world.simulation.repair(format_host(node), format_host(5)));
-    for nodes in [5..6, 0..6] {
+    check_late_nodes(restore_before_addition(VoterPolicy::All, 5), 6);
+}
+
+/// The late nodes are a third of their own 7, and their restore seems to be the later one.
+#[test]
+fn a_clock_that_was_set_back_between_two_restores_does_not_undo_the_second() {
+    for voters in [VoterPolicy::All, VoterPolicy::Coordinators] {
+        let world = restore_after_clock_change(voters, 5, Some(u64::MAX / 2));
+        check_late_nodes(world, 7);
+    }
+}
+
+/// Starts the nodes `5..node_count`, which have missed the restore, and then restarts all nodes.
+fn check_late_nodes(mut world: World, node_count: NodeId) {
+    for late_node in 5..node_count {
+        (0..late_node)
+            .for_each(|node| (world.simulation).repair(format_host(node), format_host(late_node)));
+    }
+    for nodes in [5..node_count, 0..node_count] {
         nodes.for_each(|node| world.restart_node(node, world.copy_log(node)));
         world.advance_time(Duration::from_secs(10));
         world.wait_for_new_runs();

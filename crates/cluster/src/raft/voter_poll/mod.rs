@@ -55,6 +55,12 @@ pub enum WaitCause {
          them, start its node on a data directory that holds only log.redb"
     )]
     TooFewLogs,
+    #[error(
+        "the cluster file lacks removals of nodes that it once listed; give this node the current \
+         cluster file and restart it, or, if a backup from before the removals was restored, rename \
+         log.redb and restart it"
+    )]
+    RevertedFile,
     #[error("a node is still verifying its log")]
     Loading,
     #[error(
@@ -78,6 +84,8 @@ pub struct VoterPoll {
     pub nodes: BTreeSet<NodeId>,
     /// The nodes of the cluster file, without the removed ones.
     pub listed_node_count: usize,
+    /// The cluster file lacks a removal that it once listed, as after the restore of a backup.
+    pub is_file_reverted: bool,
     /// The generation of `nodes`.
     pub generation: Generation,
     /// The nodes that the voter policy lets vote, once they have caught up.
@@ -433,6 +441,13 @@ impl VoterPoll {
         if !is_formed(self.get_own_position()) {
             return Err(WaitCause::OutdatedLog);
         }
+        // The nodes that the log has removed may hold a restored log, and cannot be polled.
+        if self.is_file_reverted
+            && !self.is_generation_settled()
+            && self.positions.len() <= self.listed_node_count / 3
+        {
+            return Err(WaitCause::RevertedFile);
+        }
         let has_every_commit = (self.voter_sets.iter())
             .all(|voters| self.covers_every_commit(voters))
             && self.covers_old_voters();
@@ -450,9 +465,12 @@ impl VoterPoll {
     /// Whether the last change of the nodes was never settled. No cluster file then lists the added
     /// nodes, and no leader has promoted them.
     fn is_change_interrupted(&self) -> bool {
-        let is_settled = |node: &Position| node.generations.settled.includes(&self.generation);
         (self.voter_sets.iter()).all(|voters| self.has_all_answers(voters))
-            && !self.positions.values().any(is_settled)
+            && !self.is_generation_settled()
+    }
+
+    fn is_generation_settled(&self) -> bool {
+        (self.positions.values()).any(|node| node.generations.settled.includes(&self.generation))
     }
 
     /// Whether a node whose log only lags has settled the candidate's generation. Its cluster file then

@@ -374,17 +374,22 @@ fn old_voters_from_after_an_undone_removal_wait_for_the_restored_nodes() {
 
 /// A restore has undone the removal of 5 of 9 nodes, and only three old disks are running.
 #[test]
-#[should_panic(expected = "the old disks resume")]
-fn known_issue_old_disks_from_after_many_undone_removals_wait_for_the_restored_nodes() {
+fn old_disks_from_after_many_undone_removals_wait_for_the_restored_nodes() {
     let generation = Generation::default().create_successor(4, RestoreId::default());
     let mut old = create_position(false, Some(9));
     old.generations.stored = generation.clone();
     let mut positions = vec![old; 3];
     expire_grace(&mut positions);
-    let poll = VoterPoll {
-        generation,
-        listed_node_count: 9,
-        ..create_poll(3, 4, &positions)
-    };
-    assert_ne!(poll.decide(), Decision::Recover, "the old disks resume");
+    for voter_count in [3, 4] {
+        let mut poll = VoterPoll {
+            generation: generation.clone(),
+            listed_node_count: 9,
+            is_file_reverted: true,
+            ..create_poll(voter_count, 4, &positions)
+        };
+        assert_eq!(poll.decide(), Decision::Wait(WaitCause::RevertedFile));
+        // One node with the current cluster file shows that no backup was restored.
+        (poll.positions.get_mut(&2).unwrap().generations).settled = generation.clone();
+        assert_eq!(poll.decide(), Decision::Recover);
+    }
 }

@@ -354,3 +354,33 @@ fn a_failure_beyond_a_blocked_schedule_matters_only_if_a_goal_is_not_found() {
     let report = replay_edit(&sandbox, &[blocked, ("sent = 50", "x = 0")], "", 3);
     assert_contains(report["message"].as_str().unwrap(), "run-time failure");
 }
+
+#[test]
+fn steps_that_violate_a_temporal_property_are_not_harmless_on_an_unfair_path() {
+    let body = r"VARIABLES x, done
+Init == x = 0 /\ done = FALSE
+Commit == x = 0 /\ x' = 1 /\ done' = TRUE
+Retry == x = 1 /\ x' = 2 /\ done' = done
+Spin == x \in {2, 3} /\ x' = 5 - x /\ UNCHANGED done
+Finish == x \in {2, 3, 4} /\ x' = 4 /\ UNCHANGED done
+Next == Commit \/ Retry \/ Spin \/ Finish
+Spec == Init /\ [][Next]_x /\ WF_x(Next)
+Once == ~(x = 2 /\ done)
+Ends == <>(x = 4)
+Durable == [](done => []done)";
+    let fair_body = body.replace("WF_x(Next)", r"WF_x(Next) /\ WF_x(Finish)");
+    // The first schedule is a lasso, and the second has no loop.
+    for invariant in ["", "INVARIANT Once"] {
+        let sandbox = Sandbox::new("");
+        sandbox.write_module("Main", body);
+        let config = format!("SPECIFICATION Spec {invariant} PROPERTY Ends Durable");
+        sandbox.write_file("Main.cfg", config);
+        sandbox.run_command("check Main.tla --schedule-out schedule.json", 1);
+        let replay = "replay Main.tla schedule.json --json";
+        sandbox.write_module("Main", &fair_body.replace("x = 2 /\\ done", "x = 5"));
+        sandbox.run_command(replay, 0);
+        sandbox.write_module("Main", &fair_body.replace("done' = done", "done' = FALSE"));
+        let report = sandbox.run_command(replay, 1).parse_json();
+        assert_eq!(report["violation"]["property"], "Durable");
+    }
+}

@@ -91,18 +91,15 @@ pub(crate) fn check_lasso<I: Interpreter>(
     let Some((index, formula)) = violated else {
         return Ok(None);
     };
-    let mut finding = create_finding(interpreter, index, PropertyKind::Liveness);
-    if let Form::Temporal(formula) = &interpreter.get_properties()[index].form
-        && loop_start == walk.path.get_length()
-        && lasso
-            .evaluate_prefix(formula, false)
-            .map_err(describe_error)?[0]
+    if loop_start == walk.path.get_length()
+        && let Some(finding) = find_violated_prefix(walk, &[index])?
     {
-        finding.violation.is_finite_prefix = true;
-        finding.violation.detail = Some("these steps violate it, whatever follows".to_owned());
         return walk.record_finding(finding).map(|()| None);
     }
     if let Some(fairness) = lasso.find_unmet_fairness().map_err(describe_error)? {
+        if let Some(finding) = find_violated_prefix(walk, properties)? {
+            return walk.record_finding(finding).map(|()| None);
+        }
         let parameters = fairness.parameters.iter().cloned().map(Binding::from);
         let parameters = parameters.map(|binding| format!(", {binding}")).join("");
         return Ok(Some(format!(
@@ -110,6 +107,7 @@ pub(crate) fn check_lasso<I: Interpreter>(
             fairness.name
         )));
     }
+    let mut finding = create_finding(interpreter, index, PropertyKind::Liveness);
     let violation = &mut finding.violation;
     let conditions = lasso.find_false_part(formula).list_conditions().into_iter();
     let causes = conditions.filter_map(|(condition, _)| interpreter.locate_condition(condition));
@@ -126,6 +124,27 @@ pub(crate) fn check_lasso<I: Interpreter>(
         ),
     });
     walk.record_finding(finding).map(|()| None)
+}
+
+/// Returns the first temporal one of `properties` that the path violates whatever follows it, so
+/// that fairness does not matter.
+fn find_violated_prefix<I: Interpreter>(
+    walk: &Walk<I>,
+    properties: &[usize],
+) -> Decided<Option<Finding>> {
+    let interpreter = walk.interpreter;
+    let path = Lasso::new(interpreter, &walk.path.states, walk.path.get_length());
+    for &index in properties {
+        if let Form::Temporal(formula) = &interpreter.get_properties()[index].form
+            && (path.evaluate_prefix(formula, false)).map_err(|error| error.describe_limit())?[0]
+        {
+            let mut finding = create_finding(interpreter, index, PropertyKind::Liveness);
+            finding.violation.is_finite_prefix = true;
+            finding.violation.detail = Some("these steps violate it, whatever follows".to_owned());
+            return Ok(Some(finding));
+        }
+    }
+    Ok(None)
 }
 
 /// Checks the "stays possible" ones of `properties` in the last state. For `is_secondary`, see

@@ -1,10 +1,12 @@
 //! Replaces a file as a whole, so that a failed write leaves its previous content.
 
 use std::fs::{self, File, Metadata, Permissions};
-use std::io::{self, BufWriter, ErrorKind, Write};
-use std::os::fd::AsFd;
+use std::io::{self, BufWriter, ErrorKind, Seek, SeekFrom, Write};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
+
+use rustix::fs::{OFlags, fcntl_getfl};
 
 /// The limit of the kernel.
 const MAX_LINK_COUNT: usize = 40;
@@ -47,16 +49,40 @@ pub fn replace_file(
     }
 }
 
-/// Opens a device, a pipe or a file descriptor, whose file may hold other output. Standard output and
-/// standard error keep their offset, so that later writes to them follow.
+/// Opens a device, a pipe or a file descriptor, whose file may hold other output. A descriptor
+/// shares its offset, so that later writes to it follow.
 fn open_stream(path: &Path) -> io::Result<File> {
     let get_identity =
         |metadata: io::Result<Metadata>| metadata.ok().map(|it| (it.dev(), it.ino()));
     let identity = get_identity(path.metadata());
     let streams = [io::stdout().as_fd(), io::stderr().as_fd()].map(|it| it.try_clone_to_owned());
-    (streams.into_iter().flatten().map(File::from))
-        .find(|stream| identity.is_some() && get_identity(stream.metadata()) == identity)
-        .map_or_else(|| File::options().append(true).create(true).open(path), Ok)
+    let is_target = |file: &File| identity.is_some() && get_identity(file.metadata()) == identity;
+    if let Some(stream) = streams
+        .into_iter()
+        .flatten()
+        .map(File::from)
+        .find(is_target)
+    {
+        return Ok(stream);
+    }
+    match duplicate_descriptor(path).filter(|file| path.is_file() && is_target(file)) {
+        Some(mut file) => file.seek(SeekFrom::End(0)).map(|_| file),
+        None => File::options().append(true).create(true).open(path),
+    }
+}
+
+/// Duplicates the descriptor with the number that `path` leads to, if it is open for writing.
+#[allow(unsafe_code)]
+fn duplicate_descriptor(path: &Path) -> Option<File> {
+    let target = follow_links(path).filter(|target| is_descriptor_path(target))?;
+    let number: u16 = target.file_name()?.to_str()?.parse().ok()?;
+    // SAFETY: The number is not negative, and is only duplicated. That fails if it is closed, and the
+    // caller tests which file it has got.
+    let descriptor = unsafe { BorrowedFd::borrow_raw(number.into()) }
+        .try_clone_to_owned()
+        .ok()?;
+    let is_writable = (fcntl_getfl(&descriptor).ok()?).intersects(OFlags::WRONLY | OFlags::RDWR);
+    is_writable.then(|| descriptor.into())
 }
 
 /// Removes the regular file that `path` leads to or, if its directory forbids that, its content.
@@ -67,18 +93,24 @@ pub fn discard_file(path: &Path) -> io::Result<()> {
     }
 }
 
-/// Follows symbolic links, also to a missing file. Returns `None` for a device, a pipe, or a file
-/// descriptor such as `/dev/stdout`.
+/// Returns `None` for a device, a pipe, or a file descriptor such as `/dev/stdout`.
 fn find_replaceable_target(path: &Path) -> Option<PathBuf> {
+    follow_links(path).filter(|it| !is_descriptor_path(it) && (it.is_file() || !it.exists()))
+}
+
+fn is_descriptor_path(path: &Path) -> bool {
+    (path.with_file_name(".").canonicalize())
+        .is_ok_and(|directory| directory.starts_with("/proc") || directory.starts_with("/dev/fd"))
+}
+
+/// Follows symbolic links, also to a missing file, but not beyond a file descriptor.
+fn follow_links(path: &Path) -> Option<PathBuf> {
     let mut target = path.to_owned();
     for _ in 0..MAX_LINK_COUNT {
         let directory = target.with_file_name(".").canonicalize().ok()?;
-        if directory.starts_with("/proc") || directory.starts_with("/dev/fd") {
-            return None;
-        }
         match target.read_link() {
-            Ok(link) => target = directory.join(link),
-            Err(_) => return (target.is_file() || !target.exists()).then_some(target),
+            Ok(link) if !is_descriptor_path(&target) => target = directory.join(link),
+            _ => return Some(target),
         }
     }
     None

@@ -211,8 +211,7 @@ fn a_data_directory_that_cannot_be_written_is_invalid() {
 }
 
 #[test]
-#[should_panic(expected = "the schedule was overwritten")]
-fn known_issue_later_output_follows_an_output_to_any_descriptor() {
+fn later_output_follows_an_output_to_any_descriptor() {
     let sandbox = Sandbox::new(COUNTER);
     let check = "check model.m --const LIMIT=6 --data-dir data --schedule-out /dev/fd/3";
     let script = format!("{{ \"$0\" {check}; echo later >&3; }} 3> ci.log");

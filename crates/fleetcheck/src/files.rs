@@ -6,7 +6,7 @@ use std::io::{Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use fleetcheck_cluster::text::decode_text;
 use itertools::Itertools;
 
@@ -17,34 +17,50 @@ use crate::kept_files::refuse_kept_file;
 const MAX_INPUT_BYTES: u64 = 256 << 20;
 /// A check can write a schedule that exceeds `MAX_INPUT_BYTES`.
 const MAX_SCHEDULE_BYTES: u64 = 4 << 30;
+/// [`decode_text`] holds this many copies of a text.
+const DECODED_COPY_COUNT: u64 = 3;
 
 /// Reads a file that the user named. See [`decode_text`].
 pub fn read_text_file(path: &Path) -> Result<String> {
-    read_limited_text(path, MAX_INPUT_BYTES)
+    read_limited_text(path, MAX_INPUT_BYTES)?
+        .ok_or_else(|| create_size_error(path, MAX_INPUT_BYTES))
 }
 
-/// As [`read_text_file`], with a higher limit unless `path` is a stream, which may be endless.
-pub fn read_schedule_file(path: &Path) -> Result<String> {
-    match path.is_file() {
-        true => read_limited_text(path, MAX_SCHEDULE_BYTES),
-        false => read_text_file(path),
+/// As [`read_text_file`], with a higher limit unless `path` is a stream, which may be endless. Returns
+/// `None` if that needs more than `memory_limit` bytes.
+pub fn read_schedule_file(path: &Path, memory_limit: u64) -> Result<Option<String>> {
+    let max_bytes = match path.is_file() {
+        true => MAX_SCHEDULE_BYTES,
+        false => MAX_INPUT_BYTES,
+    };
+    let fitting_bytes = memory_limit / DECODED_COPY_COUNT;
+    let is_oversized = path.metadata().is_ok_and(|it| it.len() > max_bytes);
+    match read_limited_text(path, max_bytes.min(fitting_bytes))? {
+        None if is_oversized || max_bytes <= fitting_bytes => {
+            Err(create_size_error(path, max_bytes))
+        }
+        text => Ok(text),
     }
 }
 
-fn read_limited_text(path: &Path, max_bytes: u64) -> Result<String> {
+/// Returns `None` if `path` has more than `max_bytes`.
+fn read_limited_text(path: &Path, max_bytes: u64) -> Result<Option<String>> {
     let read_bytes = || {
         let (file, mut bytes) = (File::open(path)?, Vec::new());
-        ensure!(
-            file.metadata()?.len() <= max_bytes
-                && file.take(max_bytes + 1).read_to_end(&mut bytes)? as u64 <= max_bytes,
-            "it exceeds the limit of {} MiB",
-            max_bytes >> 20
-        );
-        Ok(bytes)
+        let fits = file.metadata()?.len() <= max_bytes
+            && file.take(max_bytes + 1).read_to_end(&mut bytes)? as u64 <= max_bytes;
+        anyhow::Ok(fits.then_some(bytes))
     };
-    let bytes = read_bytes()
-        .with_context(|| CommandError::Invalid(format!("cannot read {}", path.display())))?;
-    Ok(decode_text(&bytes))
+    let bytes = read_bytes().with_context(|| create_read_error(path))?;
+    Ok(bytes.map(|bytes| decode_text(&bytes)))
+}
+
+fn create_size_error(path: &Path, max_bytes: u64) -> anyhow::Error {
+    anyhow!("it exceeds the limit of {} MiB", max_bytes >> 20).context(create_read_error(path))
+}
+
+fn create_read_error(path: &Path) -> CommandError {
+    CommandError::Invalid(format!("cannot read {}", path.display()))
 }
 
 /// Writes `content` to `path` and creates missing parent directories. See [`replace_file`].

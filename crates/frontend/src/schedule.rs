@@ -4,9 +4,13 @@
 //! no file name, line number, time or node count.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, BufReader, Read};
+use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_model::DeadlockMode;
 use serde::{Deserialize, Serialize};
+
+use crate::StopFlag;
 
 /// The version of the schedule format that this checker reads and writes.
 pub(crate) const SCHEDULE_VERSION: u32 = 1;
@@ -104,9 +108,29 @@ pub enum ScheduleError {
     UnknownVersion(u64),
 }
 
+struct StoppableReader<'a> {
+    bytes: &'a [u8],
+    stop: &'a StopFlag,
+}
+
+impl Read for StoppableReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.stop.load(Relaxed) {
+            true => Err(io::Error::other("interrupted")),
+            false => self.bytes.read(buffer),
+        }
+    }
+}
+
 impl Schedule {
     /// Reads a schedule file, which may start with a UTF-8 byte order mark.
     pub fn parse_json(bytes: &[u8]) -> Result<Self, ScheduleError> {
+        Self::parse_json_until(bytes, &StopFlag::default())
+    }
+
+    /// As [`Self::parse_json`], but fails once `stop` is set. The steps can need many times the memory
+    /// of their text.
+    pub fn parse_json_until(bytes: &[u8], stop: &StopFlag) -> Result<Self, ScheduleError> {
         #[derive(Deserialize)]
         struct VersionField {
             version: u64,
@@ -118,7 +142,8 @@ impl Schedule {
         if version != u64::from(SCHEDULE_VERSION) {
             return Err(ScheduleError::UnknownVersion(version));
         }
-        let schedule: Self = serde_json::from_slice(bytes).map_err(describe_error)?;
+        let reader = BufReader::new(StoppableReader { bytes, stop });
+        let schedule: Self = serde_json::from_reader(reader).map_err(describe_error)?;
         match schedule.violation {
             Claim::Lasso { loop_start, .. } if loop_start > schedule.steps.len() => {
                 let step_count = schedule.steps.len();

@@ -114,7 +114,7 @@ impl RunResult {
         if trace.is_empty() {
             let describe =
                 |cause| JobError::Internal(format!("the saved schedule does not replay: {cause}"));
-            let schedule = Schedule::parse_json(schedule.as_bytes())
+            let schedule = Schedule::parse_json_until(schedule.as_bytes(), stop)
                 .map_err(|error| describe(error.to_string()))?;
             let model = LoadedModel::load(spec, stop)?;
             *trace = (model.get_oracle().create_trace(&schedule)).map_err(describe)?;

@@ -1,12 +1,13 @@
 //! `fleetcheck replay`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use fleetcheck_engine::DeadlockMode;
+use fleetcheck_engine::{DeadlockMode, MemoryPool};
 use fleetcheck_job::{
-    ReplayLimits, ReplayReport, ReplayStatus, Schedule, SourceFile, replay_schedule,
+    ReplayLimits, ReplayReport, ReplayStatus, Schedule, SourceFile, StopFlag,
+    get_default_memory_limit, replay_schedule,
 };
 
 use crate::arguments::{NodeResourceArguments, create_enum_parser, get_default_data_directory};
@@ -53,8 +54,15 @@ pub struct ReplayArguments {
 }
 
 pub fn run_replay(arguments: &ReplayArguments) -> Result<ExitStatus> {
-    let schedule = Schedule::parse_json(read_schedule_file(&arguments.schedule)?.as_bytes())
-        .with_context(|| CommandError::Invalid(arguments.schedule.display().to_string()))?;
+    let memory_limit = (arguments.resources.memory_limit).unwrap_or_else(get_default_memory_limit);
+    let Some(schedule) = load_schedule(&arguments.schedule, memory_limit)? else {
+        let report = ReplayReport::create_undecided(&format!(
+            "out of memory: {} does not fit the memory limit of {memory_limit} bytes",
+            arguments.schedule.display()
+        ));
+        print_value(&report, arguments.json, |report| format_report(report, ""))?;
+        return Ok(ExitStatus::Incomplete);
+    };
     let saved_config = schedule.config.as_ref().map(|lines| SourceFile {
         name: format!(
             "the configuration in {} (--config replaces it)",
@@ -96,6 +104,21 @@ pub fn run_replay(arguments: &ReplayArguments) -> Result<ExitStatus> {
         ReplayStatus::NotApplicable | ReplayStatus::Gone => ExitStatus::Success,
         ReplayStatus::Undecided => ExitStatus::Incomplete,
     })
+}
+
+/// Returns `None` if the schedule needs more than `memory_limit` bytes.
+fn load_schedule(path: &Path, memory_limit: u64) -> Result<Option<Schedule>> {
+    let Some(text) = read_schedule_file(path, memory_limit)? else {
+        return Ok(None);
+    };
+    let stop = StopFlag::default();
+    let lease = MemoryPool::new(memory_limit).create_lease(memory_limit, &stop);
+    match Schedule::parse_json_until(text.as_bytes(), &stop) {
+        Err(_) if lease.describe_exhaustion().is_some() => Ok(None),
+        result => {
+            (result.map(Some)).with_context(|| CommandError::Invalid(path.display().to_string()))
+        }
+    }
 }
 
 fn format_report(report: &ReplayReport, model_file: &str) -> String {

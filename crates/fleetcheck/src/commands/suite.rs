@@ -61,7 +61,14 @@ pub fn run_suite(arguments: &SuiteArguments) -> Result<ExitStatus> {
     let filter = arguments.filter.as_deref().unwrap_or_default();
     // However this command ends, no file of an earlier one may pass for its result.
     (arguments.junit.as_deref()).map_or(Ok(()), junit::remove_stale_junit)?;
-    let selection = file::select_runs(&arguments.suite, filter, &arguments.resources)?;
+    // With a cluster, `--memory-limit` applies to its nodes.
+    let memory_limit = (arguments.resources.node.memory_limit)
+        .filter(|_| {
+            arguments.target.log.cluster.is_none() && arguments.target.local_cluster.is_none()
+        })
+        .unwrap_or_else(fleetcheck_job::get_default_memory_limit);
+    let selection =
+        file::select_runs(&arguments.suite, filter, &arguments.resources, memory_limit)?;
     let get_artifact_paths = |stem: &String| {
         let directory = arguments.artifact_dir.as_ref()?;
         Some(ARTIFACT_EXTENSIONS.map(|extension| directory.join(format!("{stem}.{extension}"))))

@@ -20,6 +20,9 @@ use crate::model_files::{ModelArguments, list_model_paths};
 use crate::runner::{StopCondition, validate_input};
 
 const SUITE_VERSION: u32 = 1;
+/// Lower bounds of the memory that the TOML parser needs for a byte of tables, and of that of a case.
+const PARSER_BYTES_PER_TEXT_BYTE: usize = 50;
+const BYTES_PER_CASE: usize = 1024;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -73,10 +76,25 @@ pub struct Selection {
 }
 
 /// Reads the suite at `path` and the files that it names, and selects the runs whose name contains
-/// `filter`. If none does, the names of the combinations of sweeps count.
-pub fn select_runs(path: &Path, filter: &str, resources: &ResourceArguments) -> Result<Selection> {
-    let entries =
-        parse_entries(&read_text_file(path)?).with_context(|| create_suite_error(path))?;
+/// `filter`. If none does, the names of the combinations of sweeps count. It refuses a suite that cannot
+/// fit `memory_limit`.
+pub fn select_runs(
+    path: &Path,
+    filter: &str,
+    resources: &ResourceArguments,
+    memory_limit: u64,
+) -> Result<Selection> {
+    let check_memory = |bytes: usize| {
+        ensure!(
+            bytes as u64 <= memory_limit,
+            "the suite needs more than the memory limit of {memory_limit} bytes; split it, or raise --memory-limit"
+        );
+        Ok(())
+    };
+    let text = read_text_file(path)?;
+    let entries = check_memory(text.len() * PARSER_BYTES_PER_TEXT_BYTE)
+        .and_then(|()| parse_entries(&text))
+        .with_context(|| create_suite_error(path))?;
     let matches_entry = entries.iter().any(|entry| entry.name.contains(filter));
     let directory = path.parent().unwrap_or(Path::new(""));
     let (mut artifact_stems, mut input_paths) = (Vec::new(), vec![path.to_owned()]);
@@ -98,6 +116,7 @@ pub fn select_runs(path: &Path, filter: &str, resources: &ResourceArguments) -> 
         if selected.is_empty() {
             return Ok(Vec::new());
         }
+        check_memory((artifact_stems.len() + selected.len()) * BYTES_PER_CASE)?;
         artifact_stems.extend(selected.iter().map(|(stem, _)| stem.clone()));
         entry.check_keys()?;
         let spec = Arc::new(entry.select_method(spec?));

@@ -212,6 +212,52 @@ fn a_derived_trace_stays_within_the_memory_limit() {
 }
 
 #[test]
+fn a_schedule_is_read_within_the_memory_limit() {
+    let sandbox = Sandbox::new(crate::support::COUNTER);
+    let assert_undecided = || {
+        let command = "replay model.m schedule.json --json --memory-limit 64MiB";
+        let report = sandbox.run_command(command, 3).parse_json();
+        assert_contains(report["message"].as_str().unwrap(), "out of memory");
+    };
+    // Each file is malformed, which only reading it to its end shows.
+    let steps = r#"{"name":"a","choice":{"b":"c"}},"#.repeat(500_000);
+    sandbox.write_file(
+        "schedule.json",
+        format!(r#"{{"version":1,"steps":[{steps}0]}}"#),
+    );
+    assert_undecided();
+    let file = std::fs::File::create(sandbox.get_path("schedule.json")).unwrap();
+    file.set_len(60 << 20).unwrap();
+    assert_undecided();
+}
+
+#[test]
+fn a_suite_beyond_the_memory_limit_is_refused() {
+    let sandbox = Sandbox::new(crate::support::COUNTER);
+    let sweep = format!("sweep = {{ LIMIT = {:?} }}", Vec::from_iter(1..=10_000));
+    for (run_count, keys) in [(30_000, ""), (8, &*sweep)] {
+        let format_run = |index| {
+            // The last run is invalid, so none starts.
+            let model = if index < run_count {
+                "model.m"
+            } else {
+                "missing.m"
+            };
+            format!(
+                "[[run]]\nname = 'run {index}'\nmodel = '{model}'\nverdict = 'verified'\n{keys}\n"
+            )
+        };
+        let runs = String::from_iter((0..=run_count).map(format_run));
+        sandbox.write_file("suite.toml", format!("version = 1\n{runs}"));
+        for (limit, expected) in [("64MiB", "memory limit"), ("1GiB", "missing.m")] {
+            let output =
+                sandbox.run_command(&format!("suite suite.toml --memory-limit {limit}"), 2);
+            assert_contains(&output.stderr, expected);
+        }
+    }
+}
+
+#[test]
 fn an_html_report_needs_little_more_memory_than_its_trace() {
     let sandbox = Sandbox::new(WIDE_STEPS);
     sandbox.run_command("check model.m --threads 1", 1);

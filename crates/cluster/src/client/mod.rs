@@ -4,6 +4,7 @@ mod session;
 mod transfer;
 
 use std::collections::BTreeMap;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,8 +42,27 @@ pub enum ClientError {
     LostRun(RunHandle),
 }
 
+/// A runtime whose drop does not wait for blocking tasks, such as the name lookup of a node that is down.
+struct ClientRuntime(Option<Runtime>);
+
+impl Deref for ClientRuntime {
+    type Target = Runtime;
+
+    fn deref(&self) -> &Runtime {
+        self.0.as_ref().expect("only the drop takes the runtime")
+    }
+}
+
+impl Drop for ClientRuntime {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
 pub struct Client {
-    runtime: Runtime,
+    runtime: ClientRuntime,
     session: Session,
     timeout: Duration,
     is_interrupted: Box<dyn Fn() -> bool + Send>,
@@ -57,8 +77,9 @@ impl Client {
     /// Loads the credential of `principal`, for a machine that has only the node credential.
     pub fn with_principal(config: &ClusterConfig, principal: Principal) -> anyhow::Result<Self> {
         let network = Network::load(config.get_directory(), principal)?;
+        let runtime = (tokio::runtime::Builder::new_current_thread().enable_all()).build()?;
         Ok(Self {
-            runtime: (tokio::runtime::Builder::new_current_thread().enable_all()).build()?,
+            runtime: ClientRuntime(Some(runtime)),
             session: Session::new(config, network),
             timeout: DEFAULT_TIMEOUT,
             is_interrupted: Box::new(|| false),
@@ -210,5 +231,30 @@ fn extract_generation(response: Response) -> Option<Generation> {
     match response {
         Response::Generation(generation) => Some(generation),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::{Role, VoterPolicy};
+
+    /// The blocking task stands for a name lookup that gets no answer.
+    #[test]
+    fn a_client_is_dropped_without_waiting_for_a_blocking_task() {
+        let directory = tempfile::tempdir().unwrap();
+        let node = NodeConfig {
+            role: Role::Coordinator,
+            address: "127.0.0.1:1".to_owned(),
+        };
+        let config = ClusterConfig::create(directory.path(), vec![node], VoterPolicy::All, false);
+        let client = Client::new(&config.unwrap()).unwrap();
+        let (sender, receiver) = std::sync::mpsc::sync_channel(0);
+        client.runtime.spawn_blocking(move || {
+            while receiver.recv_timeout(Duration::from_secs(30)).is_ok() {}
+        });
+        sender.send(()).unwrap();
+        drop(client);
+        assert!(sender.send(()).is_ok(), "the client waited for the task");
     }
 }

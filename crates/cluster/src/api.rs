@@ -49,6 +49,8 @@ pub(crate) enum Request {
     RemoveNode(NodeId),
     DeleteRuns(Vec<RunHandle>),
     SelectRuns(Selection),
+    /// Asks for [`Response::Pong`] with this padding.
+    Ping(Vec<u8>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -80,6 +82,7 @@ pub(crate) enum Response {
     Expired,
     /// The leader cannot answer yet, for this reason. The request may have taken effect.
     Unavailable(String),
+    Pong(Vec<u8>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

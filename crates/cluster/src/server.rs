@@ -121,6 +121,7 @@ impl Server {
             }
             Request::Cancel(run) => self.cancel_run(run).await,
             Request::ListRuns { max_count } => self.list_runs(max_count).await,
+            Request::Ping(padding) => Ok(Response::Pong(padding)),
             Request::GetStatus => self.get_status().await,
             Request::AddNodes(nodes) => self
                 .member

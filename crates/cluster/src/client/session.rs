@@ -14,7 +14,7 @@ use super::ClientError;
 use super::transfer::TransferMonitor;
 use crate::api::{ATTEMPT_TIMEOUT, LOCATE_WAIT, MAX_RESPONSE_BYTES, Request, Response};
 use crate::config::{ClusterConfig, Role};
-use crate::net::{FrameReader, FrameWriter, Network, Service, split_into_frames};
+use crate::net::{FrameReader, FrameWriter, Network, PING_BYTES, Service, split_into_frames};
 use crate::{Generation, NodeId};
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -126,7 +126,7 @@ impl Session {
         loop {
             let mut leader = match self.leader.take() {
                 Some(leader) => leader,
-                None => self.find_leader().await,
+                None => self.find_leader(attempt_timeout > ATTEMPT_TIMEOUT).await,
             };
             self.has_unanswered_request = true;
             self.transfers.start_attempt();
@@ -167,14 +167,20 @@ impl Session {
     }
 
     /// Asks a growing number of nodes at once, so that dead and paused ones cost little time.
-    async fn find_leader(&mut self) -> Connection {
+    ///
+    /// If a request `has_timed_out`, a leader counts as silent unless it also exchanges large packets.
+    async fn find_leader(&mut self, has_timed_out: bool) -> Connection {
         self.load_nodes();
         let (network, config, transfers) = (&self.network, &self.config, &self.transfers);
         let probe = async |address: String, unreachable_leader| {
-            let probe = timeout(
-                LOCATE_WAIT + ATTEMPT_TIMEOUT,
-                probe_node(network, &address, config, transfers, unreachable_leader),
-            );
+            let probe = timeout(LOCATE_WAIT + ATTEMPT_TIMEOUT, async {
+                let (mut connection, response) =
+                    probe_node(network, &address, config, transfers, unreachable_leader).await?;
+                if has_timed_out && matches!(response, Response::IsLeader { .. }) {
+                    connection.call(&Request::Ping(vec![0; PING_BYTES])).await?;
+                }
+                io::Result::Ok((connection, response))
+            });
             let result = probe.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
             (address, result)
         };

@@ -18,6 +18,9 @@ pub use frames::{FrameReader, FrameWriter, split_into_frames};
 pub use revocation::RevocationList;
 pub use tls::{Acceptor, Network};
 
+/// More than one Ethernet frame, because a link with a wrong MTU still carries small packets.
+pub(crate) const PING_BYTES: usize = 2 << 10;
+
 /// What a connection is for. The TLS handshake selects it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Service {

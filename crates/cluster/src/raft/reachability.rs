@@ -10,11 +10,10 @@ use super::replica::Replica;
 use crate::NodeId;
 use crate::api::MemberStatus;
 use crate::config::Role;
+use crate::net::PING_BYTES;
 
 /// The number of workers that one comparison probes.
 const SAMPLE_SIZE: usize = 48;
-/// More than one Ethernet frame, because a link with a wrong MTU still carries small packets.
-const PING_BYTES: usize = 2 << 10;
 
 /// Returns how many of `nodes` have direct connections with this node in both directions.
 pub async fn count_reachable_nodes(replica: &Replica, nodes: &[(NodeId, String)]) -> usize {

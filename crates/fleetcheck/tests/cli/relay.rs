@@ -1,11 +1,13 @@
 //! Relays the requests of clients to a node and records them, so that a test can deliver them again.
+//! Also simulates a link to a node that loses large packets.
 
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use fleetcheck_cluster::net::{Acceptor, Network, Principal, Service, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 
@@ -119,6 +121,72 @@ impl Relay {
                 read_frame(&mut node).await.unwrap();
             }
         });
+    }
+}
+
+/// Forwards the connections to one address, and can act as a link with a wrong MTU.
+pub struct MtuProxy {
+    _runtime: Runtime,
+    lossy_direction: Arc<OnceLock<Direction>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Direction {
+    ToNode,
+    FromNode,
+}
+
+impl MtuProxy {
+    const MTU_BYTES: usize = 1400;
+
+    pub fn start(address: &str, target: &str) -> Self {
+        let (runtime, target) = (Runtime::new().unwrap(), target.to_owned());
+        let listener = runtime.block_on(TcpListener::bind(address)).unwrap();
+        let lossy_direction = Arc::<OnceLock<Direction>>::default();
+        let lossy = lossy_direction.clone();
+        runtime.spawn(async move {
+            while let Ok((mut client, _)) = listener.accept().await {
+                let (target, lossy) = (target.clone(), lossy.clone());
+                tokio::spawn(async move {
+                    let mut node = TcpStream::connect(target).await?;
+                    let (client, node) = (client.split(), node.split());
+                    tokio::try_join!(
+                        Self::forward_records(client.0, node.1, Direction::ToNode, &lossy),
+                        Self::forward_records(node.0, client.1, Direction::FromNode, &lossy),
+                    )
+                });
+            }
+        });
+        Self {
+            _runtime: runtime,
+            lossy_direction,
+        }
+    }
+
+    /// From now on, a connection stalls at its first TLS record in `direction` that exceeds the MTU.
+    pub fn drop_large_records(&self, direction: Direction) {
+        self.lossy_direction.set(direction).unwrap();
+    }
+
+    async fn forward_records(
+        mut reader: ReadHalf<'_>,
+        mut writer: WriteHalf<'_>,
+        direction: Direction,
+        lossy_direction: &OnceLock<Direction>,
+    ) -> io::Result<()> {
+        loop {
+            let mut record = vec![0; 5];
+            reader.read_exact(&mut record).await?;
+            record.resize(
+                5 + usize::from(u16::from_be_bytes([record[3], record[4]])),
+                0,
+            );
+            reader.read_exact(&mut record[5..]).await?;
+            if record.len() > Self::MTU_BYTES && lossy_direction.get() == Some(&direction) {
+                return std::future::pending().await;
+            }
+            writer.write_all(&record).await?;
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
 
 use crate::local_cluster::{CLUSTER, TestCluster, assert_same_result};
+use crate::relay::{Direction, MtuProxy};
 use crate::support::{COUNTER, OUTBOX, Sandbox, assert_contains, wait_until};
 
 fn create_submission() -> Submission {
@@ -334,4 +335,31 @@ fn a_leader_that_clients_cannot_reach_hands_over() {
     cluster.restart_node_with_options(0, &options);
     (1..3).for_each(|node| cluster.restart_node(node));
     assert_history(&mut cluster.create_client(), &[run]);
+}
+
+/// The cluster is idle, so only the client sends or receives a large message.
+fn check_leader_with_wrong_mtu(direction: Direction, command: &str) {
+    let sandbox = Sandbox::new(format!("-- {}\n{COUNTER}", "comment ".repeat(1000)));
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    cluster.run_command("check model.m", 0);
+    (0..4).for_each(|node| cluster.kill_node(node));
+    // Node 0 campaigns first.
+    let address = cluster.get_address(0).replace(".1:", ".9:");
+    let proxy = MtuProxy::start(cluster.get_address(0), &address);
+    cluster.restart_node_with_options(0, &format!("{CLUSTER} --listen {address}"));
+    (1..4).for_each(|node| cluster.restart_node(node));
+    wait_for_voters(&mut cluster.create_client(), 4);
+    wait_until(|| cluster.get_status().live.workers.len() == 1);
+    proxy.drop_large_records(direction);
+    cluster.run_command(&format!("{command} --timeout 90s"), 0);
+}
+
+#[test]
+fn a_leader_that_receives_no_large_request_hands_over() {
+    check_leader_with_wrong_mtu(Direction::ToNode, "submit model.m");
+}
+
+#[test]
+fn a_leader_whose_large_responses_are_lost_hands_over() {
+    check_leader_with_wrong_mtu(Direction::FromNode, "status 1");
 }

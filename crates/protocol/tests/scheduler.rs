@@ -272,6 +272,34 @@ fn a_coordinator_searches_only_while_every_worker_is_down() {
 }
 
 #[test]
+fn a_coordinator_searches_while_the_only_worker_keeps_reconnecting() {
+    for session_seconds in [4, 30] {
+        let mut harness = Harness::new(1, 1, 1);
+        for _ in 0..400 / session_seconds {
+            harness.connect_node(0);
+            harness.advance_seconds(session_seconds);
+        }
+        harness.connect_node(0);
+        harness.connect_node(COORDINATOR);
+        harness.advance_seconds(4);
+        harness.assert_members(1, &[COORDINATOR]);
+    }
+}
+
+#[test]
+fn no_coordinator_searches_beside_a_worker_that_has_recovered_within_its_backoff() {
+    let mut harness = Harness::new(1, 1, 1);
+    for _ in 0..10 {
+        harness.connect_node(0);
+        harness.advance_seconds(4);
+    }
+    harness.advance_seconds(100);
+    harness.connect_node(COORDINATOR);
+    harness.advance_seconds(4);
+    harness.assert_members(1, &[0]);
+}
+
+#[test]
 fn a_run_that_needs_every_worker_takes_turns_with_a_much_longer_one() {
     let mut harness = Harness::new(2, 2, 1);
     harness.advance_seconds(100);

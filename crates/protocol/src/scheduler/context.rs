@@ -36,6 +36,8 @@ pub struct Context {
     pub leader_node: Option<NodeId>,
     /// Until then, some workers are kept free for small runs.
     pub reserve_until: Duration,
+    /// When a worker that could run searches was last heard from.
+    pub worker_available_at: Duration,
     pub last_epoch: Epoch,
     /// `Event::age` holds the time of the event.
     pub events: VecDeque<Event>,

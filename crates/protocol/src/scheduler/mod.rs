@@ -138,6 +138,7 @@ impl Scheduler {
 
     pub fn handle_tick(&mut self, now: Duration) {
         self.context.now = now;
+        substitutes::update_worker_availability(&mut self.context);
         let timeout = self.context.get_timeouts().session;
         for worker in (self.context.registry)
             .list_workers(|entry| entry.is_connected && now >= entry.last_received_at + timeout)

@@ -21,15 +21,24 @@ fn iterate_workers(context: &Context) -> impl Iterator<Item = &Entry> {
     entries.filter_map(|(node, entry)| (!context.coordinators.contains(node)).then_some(entry))
 }
 
+/// A worker that keeps reconnecting is evicted from its runs, so its backoff soon exceeds its sessions.
+pub fn update_worker_availability(context: &mut Context) {
+    let is_available = |entry: &&Entry| {
+        entry.is_eligible(context.now)
+            || entry.last_received_at >= entry.connected_at + SUBSTITUTION_DELAY
+    };
+    let times = (iterate_workers(context).filter(is_available)).map(|entry| entry.last_received_at);
+    context.worker_available_at = times.fold(context.worker_available_at, Duration::max);
+}
+
 /// Whether the session of the coordinator `node` is accepted.
 pub fn is_substitute_needed(runs: &Runs, context: &Context, node: NodeId) -> bool {
-    let last_received_at = iterate_workers(context).map(|entry| entry.last_received_at);
-    let last_received_at = last_received_at.fold(context.elected_at, Duration::max);
+    let available_at = context.worker_available_at.max(context.elected_at);
     let has_member = |run: &ActiveRun| match run.epochs.phase {
         Phase::Resuming => run.record.members.contains(&node),
         _ => run.epochs.survivors.iter().any(|it| it.node == node),
     };
-    context.now >= last_received_at + SUBSTITUTION_DELAY || runs.values().any(has_member)
+    context.now >= available_at + SUBSTITUTION_DELAY || runs.values().any(has_member)
 }
 
 /// Their next attempt to open a session releases their searches.

@@ -62,8 +62,8 @@ impl Learner for Limited<Box<dyn Learner>> {
         self.inner.learn_states(states, stop)
     }
 
-    fn export_trees(&mut self) -> DecisionTrees {
-        self.inner.export_trees()
+    fn export_trees(&mut self, stop: &AtomicBool) -> DecisionTrees {
+        self.inner.export_trees(stop)
     }
 }
 

@@ -117,5 +117,6 @@ pub trait Learner: Send {
     /// but saves later calls. The trees may lose what they knew.
     fn complete_trees(&mut self) {}
 
-    fn export_trees(&mut self) -> DecisionTrees;
+    /// If `stop` is set meanwhile, the trees are incomplete, and so are those of every later call.
+    fn export_trees(&mut self, stop: &AtomicBool) -> DecisionTrees;
 }

@@ -284,6 +284,22 @@ Next == \E process \in 1..15 : step[process] < 3 /\ step' = [step EXCEPT ![proce
     assert_ne!(output.status.code(), Some(3), "the search stays flat");
 }
 
+/// The first version of its rules on sets needs about 100 MiB.
+#[test]
+fn a_preparation_of_sets_that_exceeds_the_memory_leaves_the_search_flat() {
+    let sandbox = Sandbox::new("");
+    let body = r"VARIABLES version, phase
+Init == version = 0 /\ phase = 0
+Next == version < 400000 /\ version' = version + 1 /\ phase' \in {(phase * 2) % 5, (phase + 1) % 5}";
+    sandbox.write_module("Counter", body);
+    sandbox.write_file("Counter.cfg", "INIT Init NEXT Next CHECK_DEADLOCK FALSE");
+    let output = sandbox.run_command(
+        "check Counter.tla --threads 2 --memory-limit 128MiB --json",
+        0,
+    );
+    assert_eq!(output.parse_json()["states"], 1_999_996);
+}
+
 /// The digest of such a group hashes several of its values under one name.
 #[test]
 fn both_spaces_select_one_schedule_if_a_large_symmetry_is_off() {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fleetcheck_model::{DecisionTree, Exit, Selector, SharedTree};
 use itertools::Itertools;
@@ -90,6 +91,8 @@ pub struct Exporter<'a> {
     pub interner: &'a mut TreeInterner,
     /// By cell, its last export.
     pub exported: &'a mut Vec<Option<SharedTree>>,
+    /// Once it is set, the remaining subtrees are unknown.
+    pub stop: &'a AtomicBool,
 }
 
 impl Exporter<'_> {
@@ -105,6 +108,7 @@ impl Exporter<'_> {
             return tree.clone();
         }
         let tree = grow_stack(|| match node {
+            _ if self.stop.load(Relaxed) => DecisionTree::Unknown,
             TreeNode::Unknown => DecisionTree::Unknown,
             TreeNode::Empty => DecisionTree::Empty,
             TreeNode::Fault(_) if hides_exits => DecisionTree::Unknown,

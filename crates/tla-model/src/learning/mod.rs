@@ -270,7 +270,7 @@ impl Learner for TreeLearner {
         }
     }
 
-    fn export_trees(&mut self) -> DecisionTrees {
+    fn export_trees(&mut self, stop: &AtomicBool) -> DecisionTrees {
         let (runner, tasks) = (&self.runner, &self.runner.tasks);
         self.interner.remove_unused_trees();
         let is_first = self.exported.is_empty();
@@ -283,6 +283,7 @@ impl Learner for TreeLearner {
             forest: runner.get_forest(),
             inputs: &runner.evaluator.reader.inputs,
             interner: &mut self.interner,
+            stop,
         };
         let lists = [
             &tasks.rules,

@@ -58,9 +58,9 @@ impl Learner for TestLearner {
         }
     }
 
-    fn export_trees(&mut self) -> DecisionTrees {
+    fn export_trees(&mut self, stop: &AtomicBool) -> DecisionTrees {
         self.has_exported = true;
-        let mut trees = self.learner.export_trees();
+        let mut trees = self.learner.export_trees(stop);
         for tree in trees.rules.iter_mut().filter(|_| self.omits_read) {
             *tree = omit_first_read(tree);
         }

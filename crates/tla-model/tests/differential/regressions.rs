@@ -177,6 +177,23 @@ fn evaluation_recovers_from_a_limit_under_a_quantifier() {
 }
 
 #[test]
+fn a_stop_ends_the_export_of_decision_trees() {
+    let definitions =
+        r"VARIABLES x, y  Init == x = 0 /\ y = 0  Next == x < 3 /\ x' = x + 1 /\ y' = x";
+    let model =
+        lower_definitions(definitions, "INIT Init NEXT Next", Default::default()).get_model();
+    for is_stopped in [false, true] {
+        let mut learner = model.create_learner().unwrap();
+        (learner.learn_states(&get_start_state(&*model), &Arc::default())).unwrap();
+        let rules = learner.export_trees(&is_stopped.into()).rules;
+        assert_eq!(
+            *rules[0] == fleetcheck_model::DecisionTree::Unknown,
+            is_stopped
+        );
+    }
+}
+
+#[test]
 fn a_learner_enumerates_no_large_set_in_an_unreachable_state() {
     for (set, size) in [("Permutations(InFlight)", 9), ("SUBSET InFlight", 20)] {
         let definitions = format!(
@@ -195,7 +212,7 @@ fn a_learner_enumerates_no_large_set_in_an_unreachable_state() {
         ));
         learner.complete_trees();
         // A speculation that exceeds its budget discards the trees.
-        let rules = learner.export_trees().rules;
+        let rules = learner.export_trees(&stop).rules;
         assert!(
             *rules[1] == fleetcheck_model::DecisionTree::Unknown,
             "{set}"

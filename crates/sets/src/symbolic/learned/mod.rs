@@ -8,7 +8,7 @@ mod rules;
 mod trees;
 mod updates;
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -88,8 +88,14 @@ impl Learning {
         session: &mut Session,
         previous: &SymbolicModel,
     ) -> SetResult<()> {
+        // The session outlives a stop, so it must not hold an interrupted export or translation.
         let model = self
-            .create_version(session, previous, MAX_TRANSLATION_WORK)
+            .create_version(
+                session,
+                previous,
+                MAX_TRANSLATION_WORK,
+                &AtomicBool::new(false),
+            )
             .ok_or(SetError::LargeDecisionTrees)?;
         if model.check_term_depth().is_err() {
             return Err(SetError::LargeDecisionTrees);
@@ -103,10 +109,12 @@ impl Learning {
         session: &mut Session,
         previous: &SymbolicModel,
         max_work: usize,
+        stop: &AtomicBool,
     ) -> Option<SymbolicModel> {
         let start = Instant::now();
-        let trees = session.learner.export_trees();
-        let learned = LearnedTerms::new(&previous.terms, &trees, &mut session.cache, max_work)?;
+        let trees = session.learner.export_trees(stop);
+        let learned =
+            LearnedTerms::new(&previous.terms, &trees, &mut session.cache, max_work, stop)?;
         let (rule_count, term_count) = (learned.rules.len(), previous.terms.count_terms());
         session.version_time = start.elapsed();
         tracing::debug!(?session.version_time, rule_count, term_count, "learned a version of the model");
@@ -225,8 +233,12 @@ impl SymbolicModel {
                 &mut learning.lock_session(),
                 &empty,
                 MAX_FIRST_TRANSLATION_WORK,
+                stop,
             )
-            .ok_or(Obstacle::LargeDecisionTrees)?;
+            .ok_or_else(|| match stop.load(Relaxed) {
+                true => Obstacle::Stopped,
+                false => Obstacle::LargeDecisionTrees,
+            })?;
         first.learning = Some(learning);
         first.check_term_depth()?;
         Ok(first)

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use fleetcheck_model::{DecisionTree, DecisionTrees, Exit, Selector, SharedTree};
 use itertools::Itertools;
@@ -41,12 +42,13 @@ pub struct LearnedTerms {
 }
 
 impl LearnedTerms {
-    /// Returns `None` if that takes `max_work`.
+    /// Returns `None` if that takes `max_work`, or is interrupted by `stop`.
     pub fn new(
         terms: &Terms,
         trees: &DecisionTrees,
         cache: &mut VersionCache,
         max_work: usize,
+        stop: &AtomicBool,
     ) -> Option<Self> {
         let update_count: usize = cache.updates.iter().map(RuleUpdates::count_entries).sum();
         let entry_counts = [
@@ -69,6 +71,7 @@ impl LearnedTerms {
             writes: &[],
             cache: &cache.trees,
             budget,
+            stop,
         };
         let (mut result, mut roots) = (Self::default(), FxHashMap::default());
         let lists = [

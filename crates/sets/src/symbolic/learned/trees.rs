@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fleetcheck_model::ir::Operator;
 use fleetcheck_model::{DecisionTree, Exit, Selector, SharedTree};
@@ -115,11 +116,18 @@ pub struct TreeTranslator<'a> {
     pub cache: &'a TreeCache,
     /// The nodes and cases that may still be translated. At 0, the results are meaningless.
     pub budget: &'a Cell<usize>,
+    /// Once it is set, `budget` becomes 0.
+    pub stop: &'a AtomicBool,
 }
 
 impl TreeTranslator<'_> {
     /// Returns whether some of the budget is left.
     pub fn charge_work(&self, work: usize) -> bool {
+        let work = if self.stop.load(Relaxed) {
+            usize::MAX
+        } else {
+            work
+        };
         self.budget.update(|budget| budget.saturating_sub(work));
         self.budget.get() > 0
     }

@@ -58,7 +58,8 @@ impl Backend for EngineBackend {
             .options
             .thread_count
             .get_or_insert(self.context.thread_count);
-        let memory_limit = (spec.options.memory_limit).unwrap_or(self.context.memory_limit);
+        let memory_limit =
+            (spec.options.memory_limit.unwrap_or(u64::MAX)).min(self.context.memory_limit);
         let memory = self.context.memory_pool.create_lease(memory_limit, stop);
         let job = Job::prepare_with_lease(&spec, stop, memory.clone());
         let job = job.map_err(|error| convert_error(error, &memory))?;

@@ -233,6 +233,23 @@ fn memory_of_an_earlier_run_does_not_count_against_the_next_limit() {
     assert_eq!(cluster.wait_for_result(limited_run, 0)["states"], 4_661_656);
 }
 
+#[test]
+fn the_memory_limit_of_a_run_does_not_raise_that_of_a_worker() {
+    let sandbox = Sandbox::new(crate::resource_limits::WIDE_STEPS);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    let worker = cluster.workers[0];
+    cluster.kill_node(worker);
+    cluster.restart_node_with_options(
+        worker,
+        "--cluster cluster/cluster.toml --memory-limit 64MiB",
+    );
+    let result = cluster.run_command("check model.m --memory-limit 2GiB", 3);
+    assert_contains(
+        result["incomplete_reason"].as_str().unwrap(),
+        "memory limit of 67108864 bytes",
+    );
+}
+
 /// Returns the size with `label` in the kernel's status of a process.
 pub fn read_status_bytes(pid: u32, label: &str) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();

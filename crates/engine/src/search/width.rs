@@ -284,6 +284,27 @@ mod tests {
         assert_eq!([100, 1000, 1_000_000].map(is_due), [false, true, true]);
     }
 
+    /// Only a single shard can look old states up on disk. Several are read whole in every level.
+    #[test]
+    #[should_panic(expected = "the search keeps its spilled shards")]
+    fn known_issue_a_deep_search_narrows_although_its_shards_are_spilled() {
+        let observation = Observation {
+            width: 1,
+            member_count: 1,
+            stored_bytes: 20 << 20,
+            memory_limit: 64 << 20,
+            entry_count: 20,
+            level_micros: 5000,
+            level_count: 50_000,
+            ..Observation::default()
+        };
+        assert_eq!(
+            select_width(observation),
+            0,
+            "the search keeps its spilled shards"
+        );
+    }
+
     #[test]
     fn a_search_uses_only_the_members_that_help_it() {
         let observe_level = |width, entry_count, level_micros| Observation {

@@ -7,6 +7,6 @@
 - **Fix:** Each function that a `terminal` reaches gets a copy that returns whether it would succeed. An alias around only terminals moves into their rules,
   behind an `assume`. A quantifier records in a variable why it stopped. The refused forms are rewritten.
 - **Comparison:** 2,693 random models with such functions, aliases and rulesets had the same verdict as their exports. Rumur ran 224 of them, with that verdict.
-- **Not fixed:** An expression in which a call writes a variable is not tested, because the test would repeat the write.
-- **Test:** `result_details::exported_*`, `rumur::an_exported_terminal_*`, `rumur::rumur_agrees_on_exported_models`, and `known_issue_exported_*` as an expected failure.
+- **Follow-up:** [Calls that write within an expression](lastcmd3-export-undefined-result.md).
+- **Test:** `result_details::exported_*`, `rumur::an_exported_terminal_*` and `rumur::rumur_agrees_on_exported_models`.
 - **Cost:** Rumur evaluates such a function once more per level of calls around it. A model whose `terminal` has a quantifier gains a variable that is always undefined.

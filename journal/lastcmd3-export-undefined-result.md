@@ -1,8 +1,14 @@
 # lastcmd3-export-undefined-result
 
-- **Found by:** an independent, model-run test of the fixes.
-- **Symptom:** Rumur reports a read of an undefined value for `alias k: make(); o: k.g`, where that field of the result is undefined, also if `o` is unused.
-- **Cause:** For Rumur, a part of a function's result is a value and no variable. It reads it on entry, and refuses `isundefined` of it, so the guard
-  of an exported `terminal` cannot test it either.
-- **Not fixed:** The checking copy would have to store the result in a local variable; that was not attempted. The language page lists the unused alias as a difference.
-- **Test:** `result_details::known_issue_exported_terminal_may_fail_on_an_undefined_result`, an expected failure.
+- **Found by:** Independent, model-run tests of the fixes.
+- **Symptom:** Rumur reported an error for an exported `terminal` that fails on an undefined part of a function's result, or in an expression whose call writes a variable.
+- **Cause:** For Rumur, a part of a computed record or array is no variable, so it refuses `isundefined` of it. And the test of an expression evaluates
+  its parts again, which would repeat a write. Neither was tested.
+- **Fix:** The checking copy evaluates such a part once, into a local variable, with statements for short circuits and quantifiers. The check of a function
+  that writes also returns its result.
+- **Comparison:** Over 2,800 random models with such calls and aliases had the same verdict as their exports; without the fix, 37 of 200 differed.
+  Rumur gave the same verdict for 260 models whose operands do not depend on their order. The exports of the model library are unchanged.
+- **Limits:** `export` refuses a value that needs such a variable if its type cannot be written; that is a known issue. The language page lists two differences
+  that also apply to rules: Rumur reads an undefined part of a result on entry to an alias, and evaluates `x + take()` in the order of the C compiler.
+- **Test:** `result_details::exported_terminal_may_fail_*` and `rumur::an_exported_terminal_holds_in_rumur_only_if_it_does_not_fail`.
+- **Cost:** That refusal.

@@ -42,7 +42,8 @@ fn create_model_text(run: &Run) -> String {
         .map(|(name, value)| (name.clone(), value.to_string()))
         .collect();
     let text =
-        export_model(&parse_model(&run.model, read_library_file(&run.model), &constants).unwrap());
+        export_model(&parse_model(&run.model, read_library_file(&run.model), &constants).unwrap())
+            .unwrap();
     let Some(name) = &run.witness else {
         return text;
     };

@@ -3,6 +3,7 @@
 mod declarations;
 mod facts;
 mod failures;
+mod temporaries;
 mod terminals;
 
 use std::collections::{HashSet, VecDeque};
@@ -13,6 +14,7 @@ use fleetcheck_model::ir::RECURSION_STACK_BYTES;
 use itertools::Itertools;
 
 use self::facts::ModelFacts;
+use self::temporaries::Temporaries;
 use crate::TypedModel;
 use crate::syntax::{ast, parse_items, tokenize_source};
 use crate::typed::{
@@ -32,15 +34,28 @@ const BOUND_STORAGE: &str = "type LoopBound_: -4611686018427387903..461168601842
     function take_loop_bound_(index: 0..2): LoopBound_; var bound: LoopBound_; begin \
       bound := loop_bounds_[index]; undefine loop_bounds_[index]; return bound; end; ";
 
+/// The test of a `terminal` needs a variable of a type that has no name.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "line {line}: to export a `terminal` that uses this value, declare its type by name: \
+     it has an unnamed `enum` or `scalarset`"
+)]
+pub struct ExportError {
+    line: u32,
+}
+
 /// Returns the text of `model` with its constant overrides applied, without fairness and `leadsto`,
 /// and with each `terminal` as a rule that changes nothing. It has the same states.
-pub fn export_model(model: &TypedModel) -> String {
+pub fn export_model(model: &TypedModel) -> Result<String, ExportError> {
     stacker::grow(RECURSION_STACK_BYTES, || {
         let mut exporter = Exporter::new(model, ModelFacts::new(model).into());
         exporter.find_function_writes();
         exporter.remove_moved_aliases();
         exporter.rewrite_code();
         exporter.rewrite_items(&parse_items(&model.source).expect("the model was parsed before"));
+        if let Some(Span { line, .. }) = exporter.unnamed_type_span {
+            return Err(ExportError { line });
+        }
         let mut output = exporter.apply_edits(0..model.source.len());
         for (function, storage) in [
             ("store_loop_bounds_", BOUND_STORAGE),
@@ -50,7 +65,7 @@ pub fn export_model(model: &TypedModel) -> String {
                 output.insert_str(0, storage);
             }
         }
-        output.split('\n').map(replace_separators).join("\n")
+        Ok(output.split('\n').map(replace_separators).join("\n"))
     })
 }
 
@@ -88,6 +103,9 @@ struct Exporter<'m> {
     replaced_spans: HashSet<Span>,
     /// The number of bounds around the text that is rewritten.
     bound_depth: usize,
+    temporaries: Rc<Temporaries>,
+    /// The first value whose type [`Self::declare_type`] cannot write.
+    unnamed_type_span: Option<Span>,
 }
 
 impl<'m> Exporter<'m> {
@@ -99,6 +117,8 @@ impl<'m> Exporter<'m> {
             visited_spans: HashSet::new(),
             replaced_spans: HashSet::new(),
             bound_depth: 0,
+            temporaries: Rc::default(),
+            unnamed_type_span: None,
         }
     }
 
@@ -178,15 +198,23 @@ impl<'m> Exporter<'m> {
                     let functions = &self.model.functions;
                     let id = functions.partition_point(|it| it.span.start < span.start);
                     if self.facts.terminal_callees.contains(&id) {
-                        self.append_check(&functions[id], syntax);
+                        self.append_check(id, syntax);
                     }
                 }
                 ast::ItemKind::StartState { body, .. } => self.rewrite_body(body),
-                ast::ItemKind::Rule { fairness, body, .. } => {
+                ast::ItemKind::Rule {
+                    fairness,
+                    guard,
+                    body,
+                    ..
+                } => {
                     if let Some(fairness) = fairness {
                         self.replace_text(fairness.span.start, fairness.span.end, "");
                     }
                     self.rewrite_body(body);
+                    if guard.is_none() {
+                        self.separate_statements(body);
+                    }
                 }
                 ast::ItemKind::Property(ast::Property { goal: Some(_), .. }) => {
                     let end = self.include_semicolon(span.end);
@@ -275,6 +303,9 @@ impl<'m> Exporter<'m> {
         if self.replaced_spans.contains(&expression.span) {
             return;
         }
+        if let Some(name) = self.temporaries.get_name(expression.span).cloned() {
+            return self.replace_text(expression.span.start, expression.span.end, name);
+        }
         let opening = match &expression.kind {
             ExpressionKind::Forall(quantifier, _) => self
                 .guard_interval(quantifier)
@@ -316,7 +347,7 @@ impl<'m> Exporter<'m> {
             get_stepped_bounds(quantifier).filter(|_| self.bound_depth <= MAX_BOUND_DEPTH)?;
         let texts = bounds.map(|bound| format!("({})", self.format_bound(bound)));
         // A copy of a bound would repeat its write.
-        if (bounds.iter()).any(|it| !self.list_expression_writes(it).is_empty()) {
+        if (bounds.iter()).any(|it| self.has_write(it)) {
             for (index, bound) in bounds.into_iter().enumerate() {
                 self.replace_bound(bound, format!("take_loop_bound_({index})"));
             }
@@ -337,6 +368,7 @@ impl<'m> Exporter<'m> {
     fn format_span(&self, span: Span, rewrite: impl FnOnce(&mut Self)) -> String {
         let mut exporter = Self {
             bound_depth: self.bound_depth,
+            temporaries: self.temporaries.clone(),
             ..Self::new(self.model, self.facts.clone())
         };
         rewrite(&mut exporter);

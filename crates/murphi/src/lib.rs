@@ -15,7 +15,7 @@ pub mod typed;
 use fleetcheck_model::ir::{Program, RECURSION_STACK_BYTES};
 
 pub use error::ModelError;
-pub use export::export_model;
+pub use export::{ExportError, export_model};
 pub use frontend::{MurphiModel, load_model};
 pub use lower::LowerOptions;
 pub use outline::outline_model;

@@ -2,14 +2,14 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use fleetcheck_job::{JobError, SourceError};
 use fleetcheck_murphi::{export_model, parse_model};
 
 use crate::arguments::parse_assignment;
 use crate::console::print_stdout;
-use crate::exit::ExitStatus;
+use crate::exit::{CommandError, ExitStatus};
 use crate::files::read_text_file;
 
 #[derive(Args, Debug)]
@@ -34,6 +34,8 @@ pub fn run_export(arguments: &ExportArguments) -> Result<ExitStatus> {
     let file_name = arguments.model.to_string_lossy();
     let model = parse_model(&file_name, text, &arguments.constants)
         .map_err(|error| JobError::from(SourceError::from(error)))?;
-    print_stdout(export_model(&model).trim_end())?;
+    let output = export_model(&model)
+        .with_context(|| CommandError::Invalid(format!("cannot export {file_name}")))?;
+    print_stdout(output.trim_end())?;
     Ok(ExitStatus::Success)
 }

@@ -159,10 +159,8 @@ Step == Next /\ PrintT(<<x, TLCGet("level")>>)"#;
     assert_eq!(result["printed"]["lines"], json!(expected));
 }
 
-/// Known issue: the guard of an exported `terminal` cannot test a call that writes, since that would repeat the write.
 #[test]
-#[should_panic(expected = "undefined")]
-fn known_issue_exported_terminal_may_fail_within_a_writing_call() {
+fn exported_terminal_may_fail_within_a_writing_call() {
     let sandbox = Sandbox::new(
         "var owner: 0..1;
         function read_owner(var copy: 0..1): boolean; begin copy := owner; return true; end;
@@ -173,10 +171,8 @@ fn known_issue_exported_terminal_may_fail_within_a_writing_call() {
     sandbox.check_model("--deadlock off", 0);
 }
 
-/// Known issue: Rumur's `isundefined` does not apply to a part of a function's result, so the guard cannot test it.
 #[test]
-#[should_panic(expected = "undefined")]
-fn known_issue_exported_terminal_may_fail_on_an_undefined_result() {
+fn exported_terminal_may_fail_on_an_undefined_result() {
     let sandbox = Sandbox::new(
         "type Lock: record owner: 0..1; end; var lock: Lock;
         function get_lock(): Lock; begin return lock; end;
@@ -185,6 +181,27 @@ fn known_issue_exported_terminal_may_fail_on_an_undefined_result() {
     );
     sandbox.write_file("model.m", sandbox.run_command("export model.m", 0).stdout);
     sandbox.check_model("--deadlock off", 0);
+}
+
+/// Known issue: the export needs a variable for the alias, and cannot write its type.
+#[test]
+#[should_panic(expected = "declare its type by name")]
+fn known_issue_exported_terminal_may_use_a_value_of_an_unnamed_type() {
+    let sandbox = Sandbox::new(
+        "var x: 0..1; left, right: record phase: enum { Done }; end;
+        function is_done(): boolean; begin alias side: x = 0 ? left : right do return side.phase = Done; end; end;
+        startstate begin x := 0; end; terminal is_done();",
+    );
+    sandbox.run_command("export model.m", 0);
+}
+
+#[test]
+fn exported_rule_without_a_guard_has_begin() {
+    let sandbox = Sandbox::new(
+        "var x: 0..1; startstate x := 0; end; rule x := 1; end; rule BEGIN x := 0; end;",
+    );
+    let exported = sandbox.run_command("export model.m", 0).stdout;
+    assert_contains(&exported, "rule begin x := 1; end; rule BEGIN x := 0;");
 }
 
 #[test]

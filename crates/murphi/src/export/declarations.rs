@@ -69,14 +69,31 @@ impl Exporter<'_> {
         let next =
             (tokens.iter()).find(|&&it| ![";", "const", "type", "var"].contains(&&*get_word(it)));
         if let Some(&next) = next.filter(|&&it| get_word(it) != "begin") {
-            let (start, text) = (next.start, "begin ".to_owned());
-            // It precedes the edits of the first statement.
-            self.edits.push_front(Edit {
-                start,
-                end: start,
-                text,
-            });
+            self.insert_begin(next.start);
         }
+    }
+
+    /// Adds `begin` to the `body` of a rule without a guard and declarations, whose first statement
+    /// Rumur would take for the guard.
+    pub(super) fn separate_statements(&mut self, body: &Body) {
+        let Some(first) = body.statements.first().filter(|_| body.sections.is_empty()) else {
+            return;
+        };
+        let tokens = &self.facts.tokens;
+        let previous = tokens[tokens.partition_point(|it| it.start < first.span.start) - 1];
+        if !self.model.get_text(previous).eq_ignore_ascii_case("begin") {
+            self.insert_begin(first.span.start);
+        }
+    }
+
+    fn insert_begin(&mut self, start: u32) {
+        let text = "begin ".to_owned();
+        // It precedes the edits of the first statement.
+        self.edits.push_front(Edit {
+            start,
+            end: start,
+            text,
+        });
     }
 
     /// Rumur aborts on a ruleset over an interval, so that becomes a range. For a step other than 1,

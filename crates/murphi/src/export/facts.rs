@@ -92,6 +92,7 @@ impl Exporter<'_> {
 
     pub(super) fn list_expression_writes(&self, expression: &Expression) -> Vec<VariableId> {
         let mut writes = match &expression.kind {
+            _ if self.temporaries.get_name(expression.span).is_some() => return Vec::new(),
             ExpressionKind::Call(call) => self.list_call_writes(call),
             _ => Vec::new(),
         };

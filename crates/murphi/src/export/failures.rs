@@ -25,12 +25,8 @@ pub(super) fn join_tests(tests: impl IntoIterator<Item = Option<String>>) -> Opt
 
 impl Exporter<'_> {
     /// Returns a condition that is false if `expression` would fail, other than by an overflow.
-    /// Returns `None` if there is nothing to test.
+    /// Returns `None` if there is nothing to test. The test would repeat a write, so see [`Self::extract_writes`].
     pub(super) fn format_success_test(&self, expression: &Expression) -> Option<String> {
-        // The test would repeat a write.
-        if !self.list_expression_writes(expression).is_empty() {
-            return None;
-        }
         let test = self
             .format_undefined_test(expression)
             .map(|it| format!("!{it}"));
@@ -39,20 +35,22 @@ impl Exporter<'_> {
 
     /// Returns the condition that `expression` is an undefined scalar, if it can be one.
     fn format_undefined_test(&self, expression: &Expression) -> Option<String> {
-        let kind = self.model.variables[self.model.find_root(expression)?].kind;
-        let may_be_undefined = self.model.types.is_scalar(expression.type_id)
-            && !matches!(kind, VariableKind::Quantifier | VariableKind::ValueAlias);
+        let (root, types) = (
+            &self.model.variables[self.model.find_root(expression)?],
+            &self.model.types,
+        );
+        let may_be_undefined = types.is_scalar(expression.type_id)
+            && self.temporaries.get_name(expression.span).is_none()
+            && match root.kind {
+                VariableKind::Quantifier => false,
+                VariableKind::ValueAlias => !types.is_scalar(root.type_id),
+                _ => true,
+            };
         may_be_undefined.then(|| {
             // `isundefined` takes a designator without parentheses.
             let text = self.format_bound(expression);
             format!("isundefined({})", text.trim_matches(['(', ')', '+', ' ']))
         })
-    }
-
-    /// Like `format_success_test`, for an argument or the value of an alias, which may be undefined.
-    pub(super) fn format_argument_test(&self, expression: &Expression) -> Option<String> {
-        let is_pure = self.list_expression_writes(expression).is_empty();
-        is_pure.then(|| self.format_operand_tests(expression))?
     }
 
     /// Returns the condition that `value` lies within `type_id`, unless its own type shows that.
@@ -64,7 +62,7 @@ impl Exporter<'_> {
     }
 
     /// Tests the bounds and the step of `quantifier`.
-    fn format_domain_test(&self, quantifier: &Quantifier) -> Option<String> {
+    pub(super) fn format_domain_test(&self, quantifier: &Quantifier) -> Option<String> {
         let Domain::Interval { from, to, step } = &quantifier.domain else {
             return None;
         };
@@ -85,7 +83,7 @@ impl Exporter<'_> {
     }
 
     /// Tests the arguments of `call`.
-    fn format_argument_tests(&self, call: &Call) -> Option<String> {
+    pub(super) fn format_argument_tests(&self, call: &Call) -> Option<String> {
         let parameters = &self.model.functions[call.function].parameters;
         join_tests(
             parameters
@@ -103,11 +101,12 @@ impl Exporter<'_> {
         )
     }
 
-    /// Returns the call that tells whether the function of `call` would succeed.
-    pub(super) fn format_check_call(&self, call: &Call) -> String {
+    /// Returns the call that tells whether the function of `call` would succeed. For `result`, see
+    /// [`Self::get_result_type`].
+    pub(super) fn format_check_call(&self, call: &Call, result: Option<String>) -> String {
         let name = get_check_name(&self.model.functions[call.function]);
         let arguments = call.arguments.iter().map(|it| self.format_bound(it));
-        format!("{name}({})", arguments.format(", "))
+        format!("{name}({})", arguments.chain(result).format(", "))
     }
 
     /// Tests `operands` in turn, up to the first for which the condition `format_stop` holds.
@@ -124,7 +123,7 @@ impl Exporter<'_> {
     }
 
     /// Tests what `statement`, a part of `function` that writes nothing in an expression, evaluates
-    /// before its blocks or its call. It does not test aliases.
+    /// before its blocks. It does not test aliases and procedure calls.
     pub(super) fn format_statement_test(
         &self,
         function: &Function,
@@ -149,8 +148,7 @@ impl Exporter<'_> {
                 join_tests([test(value), self.format_chain_test(labels, is_selected)])
             }
             StatementKind::For { quantifier, .. } => self.format_domain_test(quantifier),
-            StatementKind::Alias { .. } => None,
-            StatementKind::Call(call) => self.format_argument_tests(call),
+            StatementKind::Alias { .. } | StatementKind::Call(_) => None,
             StatementKind::Return(Some(value)) => join_tests([
                 test(value),
                 self.format_range_test(value, function.return_type?),
@@ -160,7 +158,7 @@ impl Exporter<'_> {
     }
 
     /// Returns the header of `quantifier`, and the start of a disjunction that holds if that is empty.
-    fn format_quantifier_header(&self, quantifier: &Quantifier) -> (String, String) {
+    pub(super) fn format_quantifier_header(&self, quantifier: &Quantifier) -> (String, String) {
         let Some(bounds) = get_stepped_bounds(quantifier) else {
             let header = self.format_span(quantifier.span, |exporter| {
                 let bounds = quantifier.domain.list_bounds();
@@ -180,7 +178,10 @@ impl Exporter<'_> {
     }
 
     /// Like `format_success_test`, but `expression` itself may be undefined.
-    fn format_operand_tests(&self, expression: &Expression) -> Option<String> {
+    pub(super) fn format_operand_tests(&self, expression: &Expression) -> Option<String> {
+        if self.temporaries.get_name(expression.span).is_some() {
+            return None;
+        }
         let format = |it| format!("({})", self.format_bound(it));
         let test = |it| self.format_success_test(it);
         let test_unless = |sign, condition, rest: Option<String>| {
@@ -230,7 +231,7 @@ impl Exporter<'_> {
             ]),
             ExpressionKind::Call(call) => join_tests([
                 self.format_argument_tests(call),
-                Some(self.format_check_call(call)),
+                Some(self.format_check_call(call, None)),
             ]),
             ExpressionKind::IsUndefined(operand) => self.format_operand_tests(operand),
             _ => join_tests(operands.iter().copied().map(test)),

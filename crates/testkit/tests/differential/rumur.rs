@@ -128,6 +128,7 @@ fn rumur_agrees_on_exported_models() {
             3,
         ),
         ("ruleset i := 0 to 1 do end;", 1),
+        ("rule x := 1; end;", 2),
         (
             "rule const LAST: false ? 1 : true ? 2 : 3; var p, q: array [0..1] of enum { On };
             for i: 0..(false ? 0 : true ? LAST : 0) do x := i; end; end;",
@@ -143,7 +144,10 @@ fn rumur_agrees_on_exported_models() {
             function take(): Value; begin x := 0; return 1; end;
             startstate begin x := 0; end; {items}"
         ));
-        let result = run_rumur(&fleetcheck_murphi::export_model(&model), DeadlockMode::Off);
+        let result = run_rumur(
+            &fleetcheck_murphi::export_model(&model).unwrap(),
+            DeadlockMode::Off,
+        );
         assert_eq!(
             (result.state_count, result.errors),
             (state_count, Vec::new()),
@@ -194,6 +198,63 @@ fn an_exported_terminal_holds_in_rumur_only_if_it_does_not_fail() {
             in_function("copy := 0; while a[copy] = 0 do copy := 1; end; return 0;"),
             false,
         ),
+        // A second call of `flip` would have another result.
+        (in_function("copy := 1; return flip(copy, 0);"), true),
+        (in_function("copy := 1; return flip(copy, 1);"), false),
+        (in_function("copy := 1; return a[flip(copy, 0)];"), true),
+        (in_function("copy := 0; return a[flip(copy, 0)];"), false),
+        (
+            in_function("copy := 1; return v = 0 ? flip(copy, 0) : flip(copy, 1);"),
+            true,
+        ),
+        (
+            in_function(
+                "copy := 1; if flip(copy, 0) = 1 then elsif a[copy] = 0 | flip(copy, 1) = 0 then return 0; end;",
+            ),
+            true,
+        ),
+        (
+            in_function("copy := 0; if flip(copy, 0) = 1 & a[copy] = 0 then end; return 0;"),
+            false,
+        ),
+        (
+            in_function("copy := 0; while flip(copy, 0) = 1 do end; return a[copy];"),
+            true,
+        ),
+        (
+            in_function("copy := 1; switch flip(copy, 0) case 0: return 0; end;"),
+            true,
+        ),
+        (
+            in_function("copy := 1; return exists i: 0..1 do flip(copy, i) = 0 end ? 0 : 1;"),
+            true,
+        ),
+        (
+            in_function("copy := 1; return forall i: 0..1 do flip(copy, i) = 0 end ? 0 : 0;"),
+            false,
+        ),
+        (
+            in_function("alias r: get_array() do return r[v]; end;"),
+            true,
+        ),
+        (
+            in_function("alias r: get_array() do return r[v + 1]; end;"),
+            false,
+        ),
+        (
+            "alias r: get_array() do terminal r[0] = 0; end;".to_owned(),
+            true,
+        ),
+        (
+            "alias r: get_array() do terminal r[1] = 0; end;".to_owned(),
+            false,
+        ),
+        (
+            "alias r: x = 0 ? a : a do rule false ==> begin end; terminal r[1] = 0; end;"
+                .to_owned(),
+            false,
+        ),
+        ("terminal flip(x, 1) = 1;".to_owned(), false),
         ("terminal exists i: 0..1 do a[i] = 0 end;".to_owned(), true),
         (
             "terminal exists i: 0..1 do a[1 - i] = 0 end;".to_owned(),
@@ -205,6 +266,8 @@ fn an_exported_terminal_holds_in_rumur_only_if_it_does_not_fail() {
         let text = format!(
             "var x: 0..1; a: array [0..1] of 0..1;
             procedure load(var target: 0..1; index: 0..1); begin target := a[index]; end;
+            function flip(var bit: 0..1; index: 0..1): 0..1; begin bit := 1 - bit + a[index]; return bit; end;
+            function get_array(): array [0..1] of 0..1; begin return a; end;
             startstate begin x := 0; a[0] := 0; end; {items}"
         );
         let model = parse_text(&text);
@@ -215,7 +278,7 @@ fn an_exported_terminal_holds_in_rumur_only_if_it_does_not_fail() {
         });
         assert_eq!(expected.violation.is_none(), holds, "{items}");
         let result = run_rumur(
-            &fleetcheck_murphi::export_model(&model),
+            &fleetcheck_murphi::export_model(&model).unwrap(),
             DeadlockMode::Stuck,
         );
         let expected_errors = Vec::from_iter((!holds).then_some("deadlock"));

@@ -372,6 +372,33 @@ fn old_voters_from_after_an_undone_removal_wait_for_the_restored_nodes() {
     assert_eq!(poll.decide(), Decision::Wait(WaitCause::TooFewLogs));
 }
 
+/// The cluster file still lists 9 nodes, and one of the 4 members has a disk from between two restores.
+#[test]
+fn a_disk_from_an_earlier_restore_does_not_block_a_cluster_that_has_shrunk() {
+    let generation = Generation::default().create_successor(4, RestoreId::default());
+    let mut current = create_position(false, Some(9));
+    current.content.committed_length = 10;
+    let mut old = Position {
+        restore_id: RestoreId::create_random(),
+        common_length: 5,
+        ..current.clone()
+    };
+    current.generations.stored = generation.clone();
+    (
+        old.generations.restored_at_ms,
+        current.generations.restored_at_ms,
+    ) = (1, 2);
+    let mut poll = VoterPoll {
+        generation,
+        listed_node_count: 9,
+        ..create_poll(4, 4, &[vec![current; 3], vec![old]].concat())
+    };
+    assert_eq!(poll.decide(), Decision::Recover);
+    // If the file was replaced, the clock may have been set back before a later restore.
+    poll.is_file_reverted = true;
+    assert_eq!(poll.decide(), Decision::Wait(WaitCause::RevertedFile));
+}
+
 /// A restore has undone the removal of 5 of 9 nodes, and only three old disks are running.
 #[test]
 fn old_disks_from_after_many_undone_removals_wait_for_the_restored_nodes() {

@@ -357,14 +357,13 @@ fn an_old_disk_follows_a_leader_whose_removal_a_restore_has_undone() {
     wait_for_voters(&mut client, 4);
 }
 
-/// Shrinks 4 nodes to node 0, restores a backup from before that, and restarts node 0 with its old disk and
-/// the cluster file in `directory`. The file in `shrunk` is from the time of that disk.
-fn check_old_disk_after_undone_removals(directory: &str) {
-    let sandbox = Sandbox::new(COUNTER);
-    let mut cluster = TestCluster::start(&sandbox, 1);
+/// Shrinks 4 nodes to node 0, deletes the returned run, and restores a backup from before both. The directory
+/// `restored` then has the current cluster file, and `shrunk` the old file and log of node 0.
+fn restore_after_removals(sandbox: &Sandbox) -> (TestCluster<'_>, Run) {
+    let mut cluster = TestCluster::start(sandbox, 1);
     let run = save_run(&mut cluster.create_client());
     wait_for_voters(&mut cluster.create_client(), 4);
-    copy_cluster_files(&sandbox, "restored");
+    copy_cluster_files(sandbox, "restored");
     let backup = copy_log(&cluster, 1);
     for node in 1..4 {
         wait_until(|| cluster.create_client().remove_node(node as u64).is_ok());
@@ -372,8 +371,8 @@ fn check_old_disk_after_undone_removals(directory: &str) {
     }
     sandbox.run_command(&format!("delete 1 {CLUSTER}"), 0);
     cluster.kill_node(0);
-    let old_log = std::fs::read(cluster.get_log_path(0)).unwrap();
-    copy_cluster_files(&sandbox, "shrunk");
+    copy_cluster_files(sandbox, "shrunk");
+    std::fs::copy(cluster.get_log_path(0), sandbox.get_path("shrunk/log.redb")).unwrap();
 
     (0..4).for_each(|node| std::fs::remove_file(cluster.get_log_path(node)).unwrap());
     std::fs::remove_file(cluster.get_log_path(1).with_extension("used")).unwrap();
@@ -382,10 +381,20 @@ fn check_old_disk_after_undone_removals(directory: &str) {
     let mut client = cluster.create_client_in("restored");
     wait_until(|| client.list_runs(9).is_ok_and(|runs| runs.len() == 1));
     wait_for_voters(&mut client, 4);
+    (cluster, run)
+}
 
+/// Restarts node 0 with its old log, and with the cluster file in `directory`.
+fn restart_old_disk(sandbox: &Sandbox, cluster: &mut TestCluster, directory: &str) {
     cluster.kill_node(0);
-    std::fs::write(cluster.get_log_path(0), old_log).unwrap();
+    std::fs::copy(sandbox.get_path("shrunk/log.redb"), cluster.get_log_path(0)).unwrap();
     cluster.restart_node_with_options(0, &format!("--cluster {directory}"));
+}
+
+fn check_old_disk_after_undone_removals(directory: &str) {
+    let sandbox = Sandbox::new(COUNTER);
+    let (mut cluster, run) = restore_after_removals(&sandbox);
+    restart_old_disk(&sandbox, &mut cluster, directory);
     wait_for_log_line(&sandbox, 0, "polled the voters");
     let output = sandbox.read_file("cluster/node-0/node.log");
     assert!(!output.contains("decision=Recover"), "the old disk resumes");
@@ -401,6 +410,20 @@ fn an_old_disk_with_the_restored_cluster_file_does_not_repeat_undone_removals() 
 #[should_panic(expected = "the old disk resumes")]
 fn known_issue_an_old_disk_with_its_own_cluster_file_does_not_repeat_undone_removals() {
     check_old_disk_after_undone_removals("shrunk");
+}
+
+/// The old log of node 0 has removed both other members, so no member can show it the fork.
+#[test]
+fn an_old_disk_accepts_the_members_of_a_conflicting_cluster_file() {
+    let sandbox = Sandbox::new(COUNTER);
+    let (mut cluster, run) = restore_after_removals(&sandbox);
+    let mut client = cluster.create_client_in("restored");
+    wait_until(|| client.remove_node(3).is_ok());
+    wait_for_voters(&mut client, 3);
+    restart_old_disk(&sandbox, &mut cluster, "restored");
+    wait_for_log_line(&sandbox, 0, "renamed it");
+    wait_for_voters(&mut client, 3);
+    assert_history(&mut client, &[run]);
 }
 
 #[test]

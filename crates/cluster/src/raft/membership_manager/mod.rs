@@ -61,9 +61,19 @@ impl MembershipManager {
     /// Returns the retired nodes that have left the membership. Until then, the change of the voters
     /// may need their votes.
     pub fn list_removed_nodes(&self) -> BTreeSet<NodeId> {
+        if self.has_conflicting_log() {
+            return BTreeSet::new();
+        }
         let (mut nodes, membership) = (self.list_retired_nodes(), self.replica.get_membership());
         nodes.retain(|node| membership.get_node(node).is_none());
         nodes
+    }
+
+    /// Whether the log's generation conflicts with that of the cluster file. Its removals then belong to a
+    /// lost history, and only those of the file hold, which the node has revoked at its start.
+    fn has_conflicting_log(&self) -> bool {
+        let generations = self.replica.get_generations();
+        generations.stored.conflicts_with(&generations.settled)
     }
 
     /// Returns the members as the leader sees them.

@@ -161,6 +161,7 @@ impl MembershipManager {
         while self.replica.has_vote()
             || self.replica.get_position().leader.is_some()
             || self.replica.is_leader()
+            || self.has_conflicting_log()
         {
             sleep(self.replica.timing.heartbeat).await;
         }

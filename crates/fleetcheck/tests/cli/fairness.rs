@@ -342,7 +342,7 @@ Spec == Init /\ [][Next \/ Choose]_<<count, key, table>>
 Live == [](count = 2 /\ key = 39999 => [](count = 2))";
     sandbox.write_module("Wide", body);
     sandbox.write_file("Wide.cfg", "SPECIFICATION Spec PROPERTY Live");
-    let options = "--space flat --threads 2 --deadline 300s --memory-limit 1GiB --json";
+    let options = "--space flat --threads 2 --deadline 300s --memory-limit 500MiB --json";
     let output = sandbox.run_command(&format!("check Wide.tla {options}"), 1);
     let result = output.parse_json();
     assert_eq!(result["violation"]["length"], 3);

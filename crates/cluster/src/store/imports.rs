@@ -408,6 +408,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the deleted verdict has returned")]
+    fn known_issue_a_deleted_verdict_does_not_return_as_a_second_run() {
+        let mut diverged = TestLog::new(1);
+        let first = diverged.submit_run(&create_submission(""));
+        let mut current = diverged.create_fork(2);
+        diverged.cancel_run(first.id);
+        let second = diverged.import_verdict(first);
+        assert_eq!(current.import_verdict(first), first);
+        current.delete_run(first.id);
+        current.import_log(&diverged);
+        assert!(
+            current.find_run(second).is_none(),
+            "the deleted verdict has returned"
+        );
+    }
+
+    #[test]
     fn an_imported_deletion_concerns_no_other_handle_with_its_id() {
         let [mut lagging, mut other, mut current] = [1, 2, 3].map(TestLog::new);
         let handles = [lagging.save_run(), other.save_run()];

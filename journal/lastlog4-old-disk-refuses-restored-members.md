@@ -12,3 +12,5 @@ caught up. If it was the only voter, the two other members exited as removed.
 **Test.** `log_recovery::an_old_disk_accepts_the_members_of_a_conflicting_cluster_file`, which failed before.
 
 **Cost.** None. Without a change of the nodes after the restore, the generations do not conflict, and an old disk [still refuses them](old-disks-repeat-undone-removals.md).
+Its files then equal those of a node that has been given an earlier cluster file, which must refuse a removed credential.
+Test: `log_recovery::known_issue_an_old_disk_with_the_restored_cluster_file_accepts_its_members`.

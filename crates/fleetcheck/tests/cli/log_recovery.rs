@@ -134,6 +134,15 @@ fn coordinators_that_are_a_third_of_the_nodes_confirm_no_run_alone() {
     assert_eq!(cluster.wait_for_result(1, 0), expected);
 }
 
+/// Whether the node at `address` serves its log to the credential of `node`.
+fn is_credential_accepted(sandbox: &Sandbox, node: u64, address: &str) -> bool {
+    let mut network =
+        Network::load(&sandbox.get_path("cluster"), Principal::SingleNode(node)).unwrap();
+    network.builds = BuildCheck::new(env!("FLEETCHECK_BUILD_ID")).into();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    (runtime.block_on(network.connect(address, Service::Log))).is_ok()
+}
+
 #[test]
 fn a_node_that_missed_its_removal_exits_and_is_refused_without_a_leader() {
     let sandbox = Sandbox::new(COUNTER);
@@ -147,15 +156,7 @@ fn a_node_that_missed_its_removal_exits_and_is_refused_without_a_leader() {
     (0..3).for_each(|node| cluster.kill_node(node));
     // With this cluster file, only the log shows the removal.
     cluster.restart_node_with_options(leader, "--cluster old");
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let is_accepted = |node| {
-        let mut network =
-            Network::load(&sandbox.get_path("old"), Principal::SingleNode(node)).unwrap();
-        network.builds = BuildCheck::new(env!("FLEETCHECK_BUILD_ID")).into();
-        runtime
-            .block_on(network.connect(cluster.get_address(leader), Service::Log))
-            .is_ok()
-    };
+    let is_accepted = |node| is_credential_accepted(&sandbox, node, cluster.get_address(leader));
     wait_for_log_line(&sandbox, leader, "started");
     assert!(is_accepted(0) && !is_accepted(3));
     cluster.restart_node_with_options(3, "--cluster removed");
@@ -410,6 +411,19 @@ fn an_old_disk_with_the_restored_cluster_file_does_not_repeat_undone_removals() 
 #[should_panic(expected = "the old disk resumes")]
 fn known_issue_an_old_disk_with_its_own_cluster_file_does_not_repeat_undone_removals() {
     check_old_disk_after_undone_removals("shrunk");
+}
+
+#[test]
+#[should_panic(expected = "the old disk refuses a member")]
+fn known_issue_an_old_disk_with_the_restored_cluster_file_accepts_its_members() {
+    let sandbox = Sandbox::new(COUNTER);
+    let (mut cluster, _) = restore_after_removals(&sandbox);
+    restart_old_disk(&sandbox, &mut cluster, "restored");
+    wait_for_log_line(&sandbox, 0, "started");
+    assert!(
+        is_credential_accepted(&sandbox, 1, cluster.get_address(0)),
+        "the old disk refuses a member"
+    );
 }
 
 /// The old log of node 0 has removed both other members, so no member can show it the fork.

@@ -352,7 +352,10 @@ fn a_failure_beyond_a_blocked_schedule_matters_only_if_a_goal_is_not_found() {
     let blocked = ("x < 3 ==>", "x < 2 ==>");
     replay_edit(&sandbox, &[blocked], "", 0);
     let report = replay_edit(&sandbox, &[blocked, ("sent = 50", "x = 0")], "", 3);
-    assert_contains(report["message"].as_str().unwrap(), "run-time failure");
+    assert_contains(
+        report["message"].as_str().unwrap(),
+        r#"run-time failure "assigned value 21"#,
+    );
 }
 
 #[test]

@@ -203,7 +203,9 @@ fn find_unreachable_goal<I: Interpreter>(
                 declaration: interpreter.get_properties()[index].declaration,
                 parameters: &finding.violation.parameters,
                 is_secondary,
-            })?,
+            })
+            // Compiled code does not describe a range error.
+            .map_err(|reason| region.failure.clone().unwrap_or(reason))?,
         };
         let fired_rules = match &answer {
             RegionAnswer::Reachable => continue,

@@ -43,6 +43,8 @@ pub(crate) struct Region<I: Interpreter> {
     pub is_complete: bool,
     /// The properties whose goal holds in no state that was found.
     pub unmet_goals: Vec<usize>,
+    /// Describes the first failure that the search has skipped.
+    pub failure: Option<String>,
 }
 
 /// Explores from `origin` until the goal of each of `properties` was met, or more than
@@ -60,11 +62,12 @@ pub(crate) fn explore_region<I: Interpreter>(
         states: StateSet(IndexSet::default()),
         is_complete: false,
         unmet_goals: properties,
+        failure: None,
     };
     region.insert_state(interpreter, origin)?;
     let mut random = SmallRng::seed_from_u64(0);
     let (mut frontier, mut new_count) = (vec![0], 1);
-    let (mut firing_count, mut has_failure) = (0, false);
+    let mut firing_count = 0;
     while !frontier.is_empty() {
         if firing_count > MAX_FIRING_COUNT {
             // The caller evaluates the guards in each state again.
@@ -84,7 +87,9 @@ pub(crate) fn explore_region<I: Interpreter>(
         let old_count = region.states.len();
         firing_count += visit_successors(interpreter, &state, |successor| match successor {
             Err(error) if skips_failures && !error.is_limit => {
-                has_failure = true;
+                region
+                    .failure
+                    .get_or_insert_with(|| describe_failure(&error));
                 Ok(())
             }
             Err(error) => Err(describe_failure(&error)),
@@ -93,7 +98,7 @@ pub(crate) fn explore_region<I: Interpreter>(
         new_count = region.states.len() - old_count;
         frontier.extend(old_count..region.states.len());
     }
-    region.is_complete = !has_failure;
+    region.is_complete = region.failure.is_none();
     Ok(region)
 }
 

@@ -250,6 +250,26 @@ fn a_run_gets_the_excluded_workers_again_if_another_has_returned() {
 }
 
 #[test]
+fn a_waiting_run_is_repeated_once_a_worker_has_another_memory_limit() {
+    let mut harness = Harness::with_memory_limits(2, &[128]);
+    harness.exhaust_member(1, 0);
+    for (memory_limit, expected) in [(128, &[][..]), (1024, &[0])] {
+        harness.connect_node_with_memory(0, memory_limit);
+        harness.advance_seconds(10);
+        harness.assert_members(1, expected);
+    }
+}
+
+#[test]
+fn a_run_gets_an_excluded_worker_again_if_its_memory_limit_was_raised() {
+    let mut harness = Harness::with_memory_limits(2, &[128, 1024]);
+    harness.exhaust_member(1, 0);
+    harness.connect_node_with_memory(0, 4096);
+    harness.exhaust_member(1, 1);
+    harness.assert_members(1, &[0, 1]);
+}
+
+#[test]
 fn a_coordinator_searches_only_while_every_worker_is_down() {
     let mut harness = Harness::new(1, 0, 1);
     harness.connect_node(COORDINATOR);

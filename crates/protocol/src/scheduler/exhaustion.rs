@@ -28,7 +28,7 @@ pub struct Exhaustion {
     /// The nodes that the attempt avoids: those with little free disk space or memory, coordinators beside a worker, and the leader.
     excluded_nodes: BTreeSet<NodeId>,
     /// The candidates in the last attempt that failed without excluding any.
-    tried_nodes: BTreeSet<NodeId>,
+    tried_candidates: Candidates,
     disturbed_count: u32,
     wait: Option<Wait>,
 }
@@ -45,12 +45,17 @@ pub enum ExhaustionAction {
 struct Wait {
     outcome: Outcome,
     /// The workers that did not suffice.
-    candidates: BTreeSet<NodeId>,
+    candidates: Candidates,
 }
 
-fn list_candidate_nodes(context: &Context) -> BTreeSet<NodeId> {
-    let candidates = context.registry.list_candidates(context.now);
-    candidates.iter().map(|worker| worker.node).collect()
+/// Nodes with their memory limits. A worker that restarts with another limit counts as a new one.
+type Candidates = BTreeSet<(NodeId, u64)>;
+
+fn list_candidates(context: &Context) -> Candidates {
+    let workers = context.registry.list_candidates(context.now).into_iter();
+    workers
+        .map(|worker| (worker.node, context.registry.get_hello(worker).memory_limit))
+        .collect()
 }
 
 impl Exhaustion {
@@ -73,6 +78,11 @@ impl Exhaustion {
         self.excluded_nodes.contains(&node)
     }
 
+    fn list_usable_nodes(&self, candidates: &Candidates) -> BTreeSet<NodeId> {
+        let nodes = candidates.iter().map(|&(node, _)| node);
+        nodes.filter(|&node| !self.is_excluded(node)).collect()
+    }
+
     pub fn record_epoch(&mut self, member_count: usize) {
         let min_count = self.min_member_count.get_or_insert(member_count);
         *min_count = member_count.min(*min_count);
@@ -86,8 +96,8 @@ impl Exhaustion {
         outcome: Outcome,
         context: &Context,
     ) -> ExhaustionAction {
-        let candidates = list_candidate_nodes(context);
-        let usable_nodes = &candidates - &self.excluded_nodes;
+        let candidates = list_candidates(context);
+        let usable_nodes = self.list_usable_nodes(&candidates);
         let had_every_worker = self.min_member_count >= Some(usable_nodes.len());
         let has_lost_member = std::mem::take(&mut self.has_lost_member);
         self.disturbed_count += u32::from(!has_lost_member && claim.class == Class::Exclusive);
@@ -98,7 +108,7 @@ impl Exhaustion {
             let full_nodes = (context.registry).list_full_disks(&usable_nodes, max_fault_count);
             let small_nodes = (context.registry).list_small_workers(&usable_nodes, reporter);
             if self.excluded_nodes.is_empty() {
-                self.tried_nodes.clone_from(&candidates);
+                self.tried_candidates.clone_from(&candidates);
             }
             let coordinators = &usable_nodes & &context.coordinators;
             if !coordinators.is_empty() && coordinators != usable_nodes {
@@ -111,7 +121,7 @@ impl Exhaustion {
             } else if small_nodes.contains(&reporter) && small_nodes != usable_nodes {
                 // One member confirms a counterexample, and may hold all sets.
                 self.excluded_nodes.extend(small_nodes);
-            } else if !candidates.is_subset(&self.tried_nodes) {
+            } else if !candidates.is_subset(&self.tried_candidates) {
                 // The new workers may suffice together with the excluded ones.
                 self.excluded_nodes.clear();
             } else if context.has_missing_workers() {
@@ -143,8 +153,8 @@ impl Exhaustion {
         if self.wait.is_none() && self.excluded_nodes.is_empty() {
             return;
         }
-        let candidates = list_candidate_nodes(context);
-        if candidates.is_subset(&self.excluded_nodes) {
+        let candidates = list_candidates(context);
+        if self.list_usable_nodes(&candidates).is_empty() {
             self.excluded_nodes.clear();
         }
         let is_quiet = context.now >= context.registry.changed_at + QUIET_TIME;

@@ -176,7 +176,6 @@ impl Elections {
             voter_sets: membership.get_joint_config().clone(),
             nodes: membership.nodes().map(|(&id, _)| id).collect(),
             listed_node_count: listed_nodes.count(),
-            is_file_reverted: !self.replica.listed_removals.is_subset(&removed_nodes),
             generation: membership.generation.clone(),
             eligible_nodes: self.replica.config.voters.select_nodes(membership.nodes()),
             positions: BTreeMap::from([(self.replica.node_id, own)]),

@@ -159,7 +159,10 @@ impl HistoryGuard {
         let is_current = !generations.is_outdated_by(&self.replica.get_generations());
         if is_current && last_log_id.is_some() {
             let is_superseded = log.content.supersedes(own.content, common_length);
-            if is_superseded || !has_other_commits {
+            // The candidate may be an old disk too, whose generation must not replace a restored file.
+            let keeps_file =
+                self.replica.get_reverted_member_count() > 0 && !self.is_outdated(generations);
+            if is_superseded || !has_other_commits && !keeps_file {
                 self.fence.adopt_generation(generations);
             }
             if is_superseded {

@@ -133,6 +133,9 @@ pub struct Position {
     pub is_isolated: bool,
     /// A peer has refused the node's credential as that of a removed node.
     pub is_refused: bool,
+    /// The number of members in the node's cluster file if that lacks a removal which it once listed, as
+    /// after the restore of a backup. Otherwise it is 0.
+    pub reverted_member_count: usize,
     pub generations: Generations,
     /// The last restore in the node's log.
     pub restore_id: RestoreId,

@@ -74,8 +74,8 @@ pub struct Replica {
     pub replacement_cause: watch::Sender<Option<OutdatedLog>>,
     /// This process started on a log without a marker file. See the `backup` module.
     is_restored: bool,
-    /// The nodes that the cluster file listed as removed at some time before this process started.
-    pub listed_removals: BTreeSet<NodeId>,
+    /// [`Position::reverted_member_count`] when this process started.
+    reverted_member_count: usize,
     /// This node has started an election from a backup, and the log does not record that restore yet.
     pub is_restore_pending: AtomicBool,
     /// A peer has refused this node's credential as that of a removed node.
@@ -130,9 +130,14 @@ impl Replica {
         raft.with_raft_state(|_| ()).await?;
         _ = disk.history.raft.set(raft.clone());
         let has_log = raft.data_metrics().borrow_watched().last_log.is_some();
+        let removed_nodes = config.read_removed_nodes().unwrap_or_default();
+        let is_file_reverted = !read_listed_removals(&disk.store)?.is_subset(&removed_nodes);
         Ok(Self {
             is_restored: has_log && !has_marker(&disk.store)?,
-            listed_removals: read_listed_removals(&disk.store)?,
+            reverted_member_count: match is_file_reverted {
+                true => config.nodes.len().saturating_sub(removed_nodes.len()),
+                false => 0,
+            },
             node_id,
             config,
             raft,
@@ -273,6 +278,17 @@ impl Replica {
         (is_member || self.has_vote()) && !self.is_outdated()
     }
 
+    /// Returns [`Position::reverted_member_count`]. The file is current once it has a later generation.
+    pub fn get_reverted_member_count(&self) -> usize {
+        let Generations {
+            stored, settled, ..
+        } = self.get_generations();
+        match settled == self.config.generation && !settled.includes(&stored) {
+            true => self.reverted_member_count,
+            false => 0,
+        }
+    }
+
     /// Returns the position relative to this node's own log.
     pub fn get_position(&self) -> Position {
         let last_log_id = self.get_last_log_id();
@@ -286,6 +302,7 @@ impl Replica {
             may_lead: self.may_lead(),
             is_isolated: contact.is_isolated,
             is_refused: self.is_refused.load(Ordering::Relaxed),
+            reverted_member_count: self.get_reverted_member_count(),
             generations: self.get_generations(),
             restore_id: self.get_membership().membership().restore_id,
             term: self.get_term(),

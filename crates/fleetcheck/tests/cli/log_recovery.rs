@@ -440,6 +440,37 @@ fn an_old_disk_accepts_the_members_of_a_conflicting_cluster_file() {
     assert_history(&mut client, &[run]);
 }
 
+/// Of the 2 nodes that had remained of 6, node 0 has its later cluster file, and node 1 the restored one.
+#[test]
+fn one_later_cluster_file_does_not_make_old_disks_resume() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 3);
+    wait_for_voters(&mut cluster.create_client(), 6);
+    copy_cluster_files(&sandbox, "restored");
+    let expected = sandbox.read_file("restored/cluster.toml");
+    for node in 2..6 {
+        wait_until(|| cluster.create_client().remove_node(node).is_ok());
+    }
+    (0..2).for_each(|node| cluster.kill_node(node));
+    cluster.restart_node_with_options(1, "--cluster restored");
+    cluster.restart_node(0);
+    let read_output = |node| sandbox.read_file(&format!("cluster/node-{node}/node.log"));
+    let has_logged = |node, text| read_output(node).contains(text);
+    wait_until(|| {
+        assert!(
+            (0..2).all(|node| !has_logged(node, "decision=Recover")),
+            "the old disks resume"
+        );
+        // Node 0 has polled node 1, and the one with the longer log has decided.
+        has_logged(0, "answer_count=2") && (0..2).any(|node| has_logged(node, "RevertedFile"))
+    });
+    assert_eq!(sandbox.read_file("restored/cluster.toml"), expected);
+
+    cluster.kill_node(1);
+    cluster.restart_node(1);
+    wait_for_voters(&mut cluster.create_client(), 2);
+}
+
 #[test]
 fn cluster_up_waits_for_a_port_that_an_exiting_node_holds() {
     let sandbox = Sandbox::new(COUNTER);

@@ -56,9 +56,9 @@ pub enum WaitCause {
     )]
     TooFewLogs,
     #[error(
-        "the cluster file lacks removals of nodes that it once listed; give this node the current \
-         cluster file and restart it, or, if a backup from before the removals was restored, rename \
-         log.redb and restart it"
+        "a cluster file lacks removals of nodes that it once listed; give every node the current cluster \
+         file and restart it, or, if a backup from before the removals was restored, rename log.redb on \
+         this node and restart it"
     )]
     RevertedFile,
     #[error("a node is still verifying its log")]
@@ -84,8 +84,6 @@ pub struct VoterPoll {
     pub nodes: BTreeSet<NodeId>,
     /// The nodes of the cluster file, without the removed ones.
     pub listed_node_count: usize,
-    /// The cluster file lacks a removal that it once listed, as after the restore of a backup.
-    pub is_file_reverted: bool,
     /// The generation of `nodes`.
     pub generation: Generation,
     /// The nodes that the voter policy lets vote, once they have caught up.
@@ -374,9 +372,10 @@ impl VoterPoll {
         // A restore may have undone removals, so that the nodes of the cluster file are the members.
         // A fork with an earlier restore is the old disk. A reverted file outweighs the clock.
         let restored_at_ms = self.get_own_position().generations.restored_at_ms;
+        let is_file_reverted = self.get_own_position().reverted_member_count > 0;
         let is_discarded = forks.iter().any(|(_, fork, _)| {
             fork.has_discarded(&self.generation)
-                && (self.is_file_reverted || fork.generations.restored_at_ms >= restored_at_ms)
+                && (is_file_reverted || fork.generations.restored_at_ms >= restored_at_ms)
         });
         let max_own_old_count = match is_discarded {
             true => max_old_count.max(self.listed_node_count / 3),
@@ -385,7 +384,7 @@ impl VoterPoll {
         match (own_count > max_own_old_count, forks.len() > max_old_count) {
             (true, false) => None,
             (false, true) => Some(Decision::Defer(node)),
-            (false, false) if is_discarded && self.is_file_reverted => {
+            (false, false) if is_discarded && is_file_reverted => {
                 Some(Decision::Wait(WaitCause::RevertedFile))
             }
             _ => Some(Decision::Wait(WaitCause::Fork)),
@@ -447,11 +446,7 @@ impl VoterPoll {
         if !is_formed(self.get_own_position()) {
             return Err(WaitCause::OutdatedLog);
         }
-        // The nodes that the log has removed may hold a restored log, and cannot be polled.
-        if self.is_file_reverted
-            && !self.is_generation_settled()
-            && self.positions.len() <= self.listed_node_count / 3
-        {
+        if self.has_reverted_files() {
             return Err(WaitCause::RevertedFile);
         }
         let has_every_commit = (self.voter_sets.iter())
@@ -471,12 +466,18 @@ impl VoterPoll {
     /// Whether the last change of the nodes was never settled. No cluster file then lists the added
     /// nodes, and no leader has promoted them.
     fn is_change_interrupted(&self) -> bool {
+        let is_settled = |node: &Position| node.generations.settled.includes(&self.generation);
         (self.voter_sets.iter()).all(|voters| self.has_all_answers(voters))
-            && !self.is_generation_settled()
+            && !self.positions.values().any(is_settled)
     }
 
-    fn is_generation_settled(&self) -> bool {
-        (self.positions.values()).any(|node| node.generations.settled.includes(&self.generation))
+    /// Whether the answers may be the old third of a restored cluster file, whose other nodes the log has
+    /// removed and cannot poll. Two thirds of the log's nodes without such a file outweigh that.
+    fn has_reverted_files(&self) -> bool {
+        let answer_count = self.positions.len();
+        let is_reverted = |node: &Position| answer_count <= node.reverted_member_count / 3;
+        let reverted_count = self.count(&self.nodes, is_reverted);
+        reverted_count > 0 && 3 * (answer_count - reverted_count) < 2 * self.nodes.len()
     }
 
     /// Whether a node whose log only lags has settled the candidate's generation. Its cluster file then

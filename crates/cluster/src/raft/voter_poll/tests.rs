@@ -395,7 +395,7 @@ fn a_disk_from_an_earlier_restore_does_not_block_a_cluster_that_has_shrunk() {
     };
     assert_eq!(poll.decide(), Decision::Recover);
     // If the file was replaced, the clock may have been set back before a later restore.
-    poll.is_file_reverted = true;
+    poll.positions.get_mut(&0).unwrap().reverted_member_count = 9;
     assert_eq!(poll.decide(), Decision::Wait(WaitCause::RevertedFile));
 }
 
@@ -405,18 +405,22 @@ fn old_disks_from_after_many_undone_removals_wait_for_the_restored_nodes() {
     let generation = Generation::default().create_successor(4, RestoreId::default());
     let mut old = create_position(false, Some(9));
     old.generations.stored = generation.clone();
+    old.reverted_member_count = 9;
     let mut positions = vec![old; 3];
     expire_grace(&mut positions);
     for voter_count in [3, 4] {
         let mut poll = VoterPoll {
             generation: generation.clone(),
             listed_node_count: 9,
-            is_file_reverted: true,
             ..create_poll(voter_count, 4, &positions)
         };
-        assert_eq!(poll.decide(), Decision::Wait(WaitCause::RevertedFile));
-        // One node with the current cluster file shows that no backup was restored.
-        (poll.positions.get_mut(&2).unwrap().generations).settled = generation.clone();
+        // Only two thirds of the 4 nodes with their later cluster file outweigh the restored ones.
+        for node in 0..3 {
+            assert_eq!(poll.decide(), Decision::Wait(WaitCause::RevertedFile));
+            let position = poll.positions.get_mut(&node).unwrap();
+            position.generations.settled = generation.clone();
+            position.reverted_member_count = 0;
+        }
         assert_eq!(poll.decide(), Decision::Recover);
     }
 }

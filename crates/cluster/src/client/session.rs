@@ -47,6 +47,8 @@ pub struct Session {
     leader: Option<Connection>,
     /// The last leader that a node has named, and since when it has not answered. It outlasts a request.
     silent_leader: Option<(String, Instant)>,
+    /// The last request that was sent got neither a response nor an error in time. It outlasts a request.
+    has_timed_out: bool,
     /// The most informative cause of the current request's failure.
     pub detail: Option<String>,
     /// A leader may have received a request that has had no answer since.
@@ -63,6 +65,7 @@ impl Session {
             removed_nodes: BTreeSet::new(),
             leader: None,
             silent_leader: None,
+            has_timed_out: false,
             detail: None,
             has_unanswered_request: false,
             transfers: TransferMonitor::default(),
@@ -126,13 +129,17 @@ impl Session {
         loop {
             let mut leader = match self.leader.take() {
                 Some(leader) => leader,
-                None => self.find_leader(attempt_timeout > ATTEMPT_TIMEOUT).await,
+                None => self.find_leader().await,
             };
             self.has_unanswered_request = true;
             self.transfers.start_attempt();
             let response =
                 (self.transfers).run_with_timeout(wait + attempt_timeout, leader.call(request));
-            match response.await {
+            // The caller's own timeout may drop this future.
+            self.has_timed_out = true;
+            let response = response.await;
+            self.has_timed_out = response.is_none();
+            match response {
                 Some(Ok(Response::Refused(message))) => return Err(ClientError::Refused(message)),
                 Some(Ok(Response::Overloaded(message))) => {
                     return Err(ClientError::Overloaded(message));
@@ -168,9 +175,10 @@ impl Session {
 
     /// Asks a growing number of nodes at once, so that dead and paused ones cost little time.
     ///
-    /// If a request `has_timed_out`, a leader counts as silent unless it also exchanges large packets.
-    async fn find_leader(&mut self, has_timed_out: bool) -> Connection {
+    /// After a timeout, a leader counts as silent unless it also exchanges large packets.
+    async fn find_leader(&mut self) -> Connection {
         self.load_nodes();
+        let has_timed_out = self.has_timed_out;
         let (network, config, transfers) = (&self.network, &self.config, &self.transfers);
         let probe = async |address: String, unreachable_leader| {
             let probe = timeout(LOCATE_WAIT + ATTEMPT_TIMEOUT, async {

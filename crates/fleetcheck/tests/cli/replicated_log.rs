@@ -338,7 +338,7 @@ fn a_leader_that_clients_cannot_reach_hands_over() {
 }
 
 /// The cluster is idle, so only the client sends or receives a large message.
-fn check_leader_with_wrong_mtu(direction: Direction, command: &str) {
+fn check_leader_with_wrong_mtu(direction: Direction, use_cluster: impl FnOnce(&TestCluster)) {
     let sandbox = Sandbox::new(format!("-- {}\n{COUNTER}", "comment ".repeat(1000)));
     let mut cluster = TestCluster::start(&sandbox, 1);
     cluster.run_command("check model.m", 0);
@@ -351,15 +351,31 @@ fn check_leader_with_wrong_mtu(direction: Direction, command: &str) {
     wait_for_voters(&mut cluster.create_client(), 4);
     wait_until(|| cluster.get_status().live.workers.len() == 1);
     proxy.drop_large_records(direction);
-    cluster.run_command(&format!("{command} --timeout 90s"), 0);
+    use_cluster(&cluster);
 }
 
 #[test]
 fn a_leader_that_receives_no_large_request_hands_over() {
-    check_leader_with_wrong_mtu(Direction::ToNode, "submit model.m");
+    check_leader_with_wrong_mtu(Direction::ToNode, |cluster| {
+        cluster.run_command("submit model.m --timeout 90s", 0);
+    });
 }
 
 #[test]
 fn a_leader_whose_large_responses_are_lost_hands_over() {
-    check_leader_with_wrong_mtu(Direction::FromNode, "status 1");
+    check_leader_with_wrong_mtu(Direction::FromNode, |cluster| {
+        cluster.run_command("status 1 --timeout 90s", 0);
+    });
+}
+
+/// `check` repeats its requests in this way.
+#[test]
+fn requests_with_short_timeouts_replace_a_leader_that_receives_no_large_request() {
+    check_leader_with_wrong_mtu(Direction::ToNode, |cluster| {
+        let mut client = cluster.create_client();
+        client.set_timeout(Duration::from_secs(2));
+        let submission = Submission::new(RunSpec::new("model.m", " ".repeat(8000) + COUNTER));
+        let is_accepted = (0..45).any(|_| client.submit_run(&submission).is_ok());
+        assert!(is_accepted, "the leader has not handed over");
+    });
 }

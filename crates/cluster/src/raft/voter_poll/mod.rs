@@ -370,13 +370,9 @@ impl VoterPoll {
         let own_count = self.count_own_side(fork);
         let max_old_count = self.nodes.len() / 3;
         // A restore may have undone removals, so that the nodes of the cluster file are the members.
-        // A fork with an earlier restore is the old disk. A reverted file outweighs the clock.
-        let restored_at_ms = self.get_own_position().generations.restored_at_ms;
         let is_file_reverted = self.get_own_position().reverted_member_count > 0;
-        let is_discarded = forks.iter().any(|(_, fork, _)| {
-            fork.has_discarded(&self.generation)
-                && (is_file_reverted || fork.generations.restored_at_ms >= restored_at_ms)
-        });
+        let is_discarded = is_file_reverted
+            || (forks.iter()).any(|(_, fork, _)| fork.has_discarded(&self.generation));
         let max_own_old_count = match is_discarded {
             true => max_old_count.max(self.listed_node_count / 3),
             false => max_old_count,
@@ -384,9 +380,7 @@ impl VoterPoll {
         match (own_count > max_own_old_count, forks.len() > max_old_count) {
             (true, false) => None,
             (false, true) => Some(Decision::Defer(node)),
-            (false, false) if is_discarded && is_file_reverted => {
-                Some(Decision::Wait(WaitCause::RevertedFile))
-            }
+            (false, false) if is_file_reverted => Some(Decision::Wait(WaitCause::RevertedFile)),
             _ => Some(Decision::Wait(WaitCause::Fork)),
         }
     }

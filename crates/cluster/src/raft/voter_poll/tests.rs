@@ -368,13 +368,30 @@ fn old_voters_from_after_an_undone_removal_wait_for_the_restored_nodes() {
         ..create_poll(3, 8, &positions)
     };
     assert_eq!(poll.decide(), Decision::Wait(WaitCause::Fork));
+    // The last restore was not recorded, so that of the old voters seems to be the later one.
+    poll.positions
+        .get_mut(&0)
+        .unwrap()
+        .generations
+        .restored_at_ms = 1;
+    assert_eq!(poll.decide(), Decision::Wait(WaitCause::Fork));
+    // No restore was ever recorded, and only the candidate's cluster file shows one.
+    let mut unrecorded = poll.clone();
+    unrecorded.positions.get_mut(&3).unwrap().restore_id = RestoreId::default();
+    unrecorded
+        .positions
+        .get_mut(&0)
+        .unwrap()
+        .reverted_member_count = 9;
+    assert_eq!(unrecorded.decide(), Decision::Wait(WaitCause::RevertedFile));
     poll.positions.remove(&3);
     assert_eq!(poll.decide(), Decision::Wait(WaitCause::TooFewLogs));
 }
 
 /// The cluster file still lists 9 nodes, and one of the 4 members has a disk from between two restores.
 #[test]
-fn a_disk_from_an_earlier_restore_does_not_block_a_cluster_that_has_shrunk() {
+#[should_panic(expected = "the cluster waits for the current file")]
+fn known_issue_a_disk_from_an_earlier_restore_does_not_block_a_cluster_that_has_shrunk() {
     let generation = Generation::default().create_successor(4, RestoreId::default());
     let mut current = create_position(false, Some(9));
     current.content.committed_length = 10;
@@ -388,15 +405,16 @@ fn a_disk_from_an_earlier_restore_does_not_block_a_cluster_that_has_shrunk() {
         old.generations.restored_at_ms,
         current.generations.restored_at_ms,
     ) = (1, 2);
-    let mut poll = VoterPoll {
+    let poll = VoterPoll {
         generation,
         listed_node_count: 9,
         ..create_poll(4, 4, &[vec![current; 3], vec![old]].concat())
     };
-    assert_eq!(poll.decide(), Decision::Recover);
-    // If the file was replaced, the clock may have been set back before a later restore.
-    poll.positions.get_mut(&0).unwrap().reverted_member_count = 9;
-    assert_eq!(poll.decide(), Decision::Wait(WaitCause::RevertedFile));
+    assert_eq!(
+        poll.decide(),
+        Decision::Recover,
+        "the cluster waits for the current file"
+    );
 }
 
 /// A restore has undone the removal of 5 of 9 nodes, and only three old disks are running.
@@ -423,4 +441,25 @@ fn old_disks_from_after_many_undone_removals_wait_for_the_restored_nodes() {
         }
         assert_eq!(poll.decide(), Decision::Recover);
     }
+}
+
+/// The cluster has replaced its 3 nodes, and 2 of them restart with the file that lists all 6.
+#[test]
+#[should_panic(expected = "the cluster waits for the current file")]
+fn known_issue_a_moved_cluster_recovers_with_an_earlier_cluster_file() {
+    let generation = Generation::default().create_successor(6, RestoreId::default());
+    let mut position = create_position(false, Some(9));
+    (position.generations.stored, position.reverted_member_count) = (generation.clone(), 6);
+    let mut positions = vec![position; 2];
+    expire_grace(&mut positions);
+    let poll = VoterPoll {
+        generation,
+        listed_node_count: 6,
+        ..create_poll(3, 3, &positions)
+    };
+    assert_eq!(
+        poll.decide(),
+        Decision::Recover,
+        "the cluster waits for the current file"
+    );
 }

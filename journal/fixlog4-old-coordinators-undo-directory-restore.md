@@ -9,6 +9,6 @@ Case `fixlog4-old-coordinators-undo-directory-restore`, found by an independent,
 
 **Fix.** That attempt is reverted. A candidate whose cluster file has lost a removal needs more than a third of that file's nodes against any fork.
 
-**Test.** Two more assertions of `voter_poll::tests::old_voters_from_after_an_undone_removal_wait_for_the_restored_nodes`, which failed before.
+**Test.** Two more assertions of `voter_poll::tests::old_voters_from_after_an_undone_removal_wait_for_the_restored_nodes`. It failed before.
 
 **Cost.** A shrunk cluster with an earlier cluster file and an old disk can wait for the current file.

@@ -64,9 +64,6 @@ pub struct Declaration {
     pub context: String,
     /// The indexes of the rules that are disjuncts of this one. Their steps do not count as its steps.
     pub nested_rules: Vec<usize>,
-    /// The indexes of the rules that call this action within a step, as behind a guard. Such a step has
-    /// the name of that rule.
-    pub calling_rules: Vec<usize>,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -269,15 +269,6 @@ impl<'a> Event<'a> {
         }
     }
 
-    /// Lists the indexes of the rules that the event names.
-    pub fn list_named_rules(&self) -> impl Iterator<Item = usize> {
-        let rules = self
-            .actions
-            .iter()
-            .filter(|it| self.has_rule_name && !it.is_start);
-        rules.map(|it| it.declaration)
-    }
-
     pub fn has_start_state(&self) -> bool {
         self.actions.iter().any(|action| action.is_start)
     }

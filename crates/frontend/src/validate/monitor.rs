@@ -211,46 +211,7 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
         if let Some((state, cost)) = first.filter(|(state, _)| accepts_only_successor(state)) {
             self.insert_state(state, cost);
         }
-        let fits = |state: &I::State| event.find_difference(interpreter, state).is_none();
-        if let Some(bound) = self.find_untracked_call(event.list_named_rules(), &old_states, fits) {
-            self.losses.exhausted_bound = Some(bound);
-        }
         old_states
-    }
-
-    /// Describes a rule that calls one of `actions` within its step, and leads from one of `sources` to a
-    /// state that `fits` and is not tracked. That may be a step of the action, but it has another name.
-    /// Returns `None` after an earlier loss.
-    fn find_untracked_call(
-        &self,
-        actions: impl Iterator<Item = usize>,
-        sources: &Costs<I::State>,
-        fits: impl Fn(&I::State) -> bool,
-    ) -> Option<String> {
-        let outline = self.interpreter.get_outline();
-        let is_untracked = |firing: &Firing<I::State>| match &firing.effect {
-            Effect::Fired(state) | Effect::Pruned(Some(state)) => {
-                !self.states.contains_key(state) && fits(state)
-            }
-            _ => false,
-        };
-        let mut actions = actions.filter(|_| self.losses.exhausted_bound.is_none());
-        actions.find_map(|index| {
-            let action = outline.get_action(index);
-            let &caller = action.calling_rules.iter().find(|&&caller| {
-                (sources.keys()).any(|source| {
-                    (self
-                        .interpreter
-                        .fire_declaration(caller, &[], Some(source))
-                        .iter())
-                    .any(is_untracked)
-                })
-            })?;
-            Some(format!(
-                "the names of the steps (a step that calls {:?} is named {:?})",
-                action.name, outline.rules[caller].name
-            ))
-        })
     }
 
     /// Adds up to `max_states` states that unlogged steps lead to, the cheapest first.
@@ -297,10 +258,6 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
             {
                 self.losses.exhausted_bound = Some(format!("--max-unlogged-steps {depth}"));
             }
-        }
-        let actions = self.unlogged_rules.iter().copied();
-        if let Some(bound) = self.find_untracked_call(actions, &self.states, |_| true) {
-            self.losses.exhausted_bound = Some(bound);
         }
         self.states.sort_by(|_, left, _, right| left.cmp(right));
     }

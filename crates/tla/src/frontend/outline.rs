@@ -8,7 +8,6 @@ use fleetcheck_model::DeadlockMode;
 use itertools::Itertools;
 
 use super::normalization::join_tokens;
-use crate::interpreter::list_inner_calls;
 use crate::{
     ActionId, Binder, Builtin, Definition, Expr, ExprKind, Interpreter, Level, LocalId, Span,
     Specification,
@@ -281,7 +280,7 @@ pub fn create_outline(
         ),
     };
     let declare = |name: &String| declare_property(specification, name);
-    let mut outline = Outline {
+    Outline {
         notation: Notation::Tla,
         variables: specification.variables.clone(),
         constants: constants.collect(),
@@ -310,23 +309,5 @@ pub fn create_outline(
         },
         liveness_off_reason: None,
         warnings: specification.warnings.clone(),
-    };
-    let ids = actions.iter().chain(enclosing_actions).copied();
-    let indexes: HashMap<_, _> = ids.zip(0..).collect();
-    let mut declarations = Vec::from_iter(
-        outline
-            .rules
-            .iter_mut()
-            .chain(&mut outline.enclosing_actions),
-    );
-    for (caller, callee) in
-        (specification.behavior.iter()).flat_map(|it| list_inner_calls(specification, &it.next))
-    {
-        if let Some(&index) = indexes.get(&Some(callee)) {
-            declarations[index]
-                .calling_rules
-                .extend(indexes.get(&caller));
-        }
     }
-    outline
 }

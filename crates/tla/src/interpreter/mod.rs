@@ -26,7 +26,6 @@ use parking_lot::ReentrantMutex;
 pub use self::causes::FalsePart;
 use self::environment::{Frame, StateView};
 use self::evaluator::{Environment, ReferenceEvaluator};
-pub(crate) use self::steps::list_inner_calls;
 pub use self::steps::{ActionId, ActionLabel};
 use crate::{Diagnostic, Expr, LocalId, Result, Span, Specification, State, Value};
 

@@ -14,7 +14,7 @@ use super::evaluator::Environment;
 use super::expressions::{evaluate, test_any};
 use super::sets::{estimate_size, is_symbolic};
 use crate::{
-    Binder, Builtin, DefinitionId, Expr, ExprKind, Level, Result, Span, Specification, State, Value,
+    Binder, Builtin, DefinitionId, Expr, ExprKind, Result, Span, Specification, State, Value,
 };
 
 /// A label enumerates no set of more elements, such as a `SUBSET` in which the action only tests membership.
@@ -76,58 +76,6 @@ pub fn list_actions(
     }
     entered.retain(|it| !actions.contains(it));
     [actions, entered].map(Vec::from_iter)
-}
-
-/// Lists each action of `next` with each definition of an action that it may call within a step.
-pub fn list_inner_calls(
-    specification: &Specification,
-    next: &Expr,
-) -> IndexSet<(ActionId, DefinitionId)> {
-    let (mut calls, mut entered) = (IndexSet::new(), IndexSet::new());
-    let mut pending = vec![(next, None)];
-    while let Some((formula, action)) = pending.pop() {
-        let Some((parts, inner)) = split_formula(specification, formula, action) else {
-            let callees = list_callees(specification, vec![formula]);
-            calls.extend(callees.into_iter().map(|id| (action, id)));
-            continue;
-        };
-        // Any step of `formula` may use its arguments and its `LET` definitions.
-        let operands = match &formula.kind {
-            ExprKind::Call(_, arguments) => Vec::from_iter(arguments),
-            ExprKind::Let(locals, _) => Vec::from_iter(locals.iter().map(|it| &it.1.body)),
-            _ => Vec::new(),
-        };
-        for id in list_callees(specification, operands) {
-            let [callers, _] = list_actions(specification, formula, action);
-            calls.extend(callers.into_iter().map(|caller| (caller, id)));
-        }
-        if !matches!(formula.kind, ExprKind::Call(..)) || entered.insert(inner) {
-            pending.extend(parts.iter().map(|part| (part, inner)));
-        }
-    }
-    calls
-}
-
-/// Lists the definitions of actions that the `pending` formulas call, directly or not, outside `ENABLED`.
-fn list_callees<'a>(
-    specification: &'a Specification,
-    mut pending: Vec<&'a Expr>,
-) -> IndexSet<DefinitionId> {
-    let mut callees = IndexSet::new();
-    while let Some(node) = pending.pop() {
-        match node.kind {
-            ExprKind::Builtin(Builtin::Enabled, _) => continue,
-            ExprKind::Call(id, _) => {
-                let callee = &specification.definitions[id];
-                if callee.level >= Level::Action && callees.insert(id) {
-                    pending.push(&callee.body);
-                }
-            }
-            _ => {}
-        }
-        node.visit_children(|child| pending.push(child));
-    }
-    callees
 }
 
 /// Whether `formula`, which belongs to `action`, has a step of `expected` or of its disjuncts.

@@ -387,3 +387,32 @@ Durable == [](done => []done)";
         assert_eq!(report["violation"]["property"], "Durable");
     }
 }
+
+#[test]
+fn a_later_iteration_of_an_unfair_loop_may_violate_a_temporal_property() {
+    let body = r"VARIABLES x, acked
+Init == x = 0 /\ acked = FALSE
+Step == x < 3 /\ x' = (x + 1) % 3 /\ acked' = (x = 9)
+Finish == x' = 3 /\ UNCHANGED acked
+Spec == Init /\ [][Step \/ Finish]_x /\ WF_x(Step)
+Ends == <>(x = 3)
+Once == [](acked => [](x # 1))
+Twice == [](acked => [](x = 1 => [](x = 0 => [](x # 1))))";
+    for (property, expected_length) in [("Once", 6), ("Twice", 9)] {
+        let sandbox = Sandbox::new("");
+        sandbox.write_module("Main", body);
+        sandbox.write_file(
+            "Main.cfg",
+            format!("SPECIFICATION Spec PROPERTY Ends {property}"),
+        );
+        sandbox.run_command("check Main.tla --schedule-out schedule.json", 1);
+        let replay = "replay Main.tla schedule.json --json";
+        let fair_body = body.replace("WF_x(Step)", "WF_x(Finish)");
+        sandbox.write_module("Main", &fair_body);
+        sandbox.run_command(replay, 0);
+        sandbox.write_module("Main", &fair_body.replace("x = 9", "x = 1"));
+        let violation = &sandbox.run_command(replay, 1).parse_json()["violation"];
+        assert_eq!(violation["property"], property);
+        assert_eq!(violation["length"], expected_length);
+    }
+}

@@ -1,5 +1,6 @@
 //! Checks the end of a path for the violations that no single state shows.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 
 use fleetcheck_model::DeadlockMode;
@@ -92,20 +93,19 @@ pub(crate) fn check_lasso<I: Interpreter>(
         return Ok(None);
     };
     if loop_start == walk.path.get_length()
-        && let Some(finding) = find_violated_prefix(walk, &[index])?
+        && let Some(finding) = find_violated_prefix(walk, loop_start, &[index])?
     {
         return walk.record_finding(finding).map(|()| None);
     }
+    let lasso = Lasso::new(interpreter, &walk.path.states, loop_start);
     if let Some(fairness) = lasso.find_unmet_fairness().map_err(describe_error)? {
-        if let Some(finding) = find_violated_prefix(walk, properties)? {
-            return walk.record_finding(finding).map(|()| None);
-        }
         let parameters = fairness.parameters.iter().cloned().map(Binding::from);
         let parameters = parameters.map(|binding| format!(", {binding}")).join("");
-        return Ok(Some(format!(
-            "the loop is not fair to {:?}{parameters}",
-            fairness.name
-        )));
+        let cause = format!("the loop is not fair to {:?}{parameters}", fairness.name);
+        return match find_violated_prefix(walk, loop_start, properties)? {
+            Some(finding) => walk.record_finding(finding).map(|()| None),
+            None => Ok(Some(cause)),
+        };
     }
     let mut finding = create_finding(interpreter, index, PropertyKind::Liveness);
     let violation = &mut finding.violation;
@@ -127,17 +127,39 @@ pub(crate) fn check_lasso<I: Interpreter>(
 }
 
 /// Returns the first temporal one of `properties` that the path violates whatever follows it, so
-/// that fairness does not matter.
+/// that fairness does not matter. If that needs more iterations of the loop from `loop_start`, it
+/// appends them to the path.
 fn find_violated_prefix<I: Interpreter>(
-    walk: &Walk<I>,
+    walk: &mut Walk<I>,
+    loop_start: usize,
     properties: &[usize],
 ) -> Decided<Option<Finding>> {
-    let interpreter = walk.interpreter;
-    let path = Lasso::new(interpreter, &walk.path.states, walk.path.get_length());
+    let (interpreter, path) = (walk.interpreter, &mut walk.path);
+    let cycle = loop_start + 1..path.get_length() + 1;
     for &index in properties {
-        if let Form::Temporal(formula) = &interpreter.get_properties()[index].form
-            && (path.evaluate_prefix(formula, false)).map_err(|error| error.describe_limit())?[0]
-        {
+        let Form::Temporal(formula) = &interpreter.get_properties()[index].form else {
+            continue;
+        };
+        let mut states = Cow::from(&path.states[..]);
+        // Each nested temporal operator finds its state within one more iteration.
+        let max_repetition_count = if cycle.is_empty() {
+            0
+        } else {
+            formula.measure_temporal_depth()
+        };
+        for repetition_count in 0..=max_repetition_count {
+            if repetition_count > 0 {
+                states.to_mut().extend_from_within(cycle.clone());
+            }
+            let prefix = Lasso::new(interpreter, &states, states.len() - 1);
+            if !(prefix.evaluate_prefix(formula, false)).map_err(|error| error.describe_limit())?[0]
+            {
+                continue;
+            }
+            for _ in 0..repetition_count {
+                path.steps.extend_from_within(cycle.clone());
+                path.states.extend_from_within(cycle.clone());
+            }
             let mut finding = create_finding(interpreter, index, PropertyKind::Liveness);
             finding.violation.is_finite_prefix = true;
             finding.violation.detail = Some("these steps violate it, whatever follows".to_owned());

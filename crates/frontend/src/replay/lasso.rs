@@ -10,6 +10,22 @@ pub(crate) struct Lasso<'a, I: Interpreter> {
 }
 
 impl Formula {
+    /// Returns the most temporal operators that enclose a condition.
+    pub(crate) fn measure_temporal_depth(&self) -> usize {
+        match self {
+            Self::Condition(_) | Self::Step(_) => 0,
+            Self::Not(operand) => operand.measure_temporal_depth(),
+            Self::Always(operand) | Self::Eventually(operand) => {
+                1 + operand.measure_temporal_depth()
+            }
+            Self::And(operands) | Self::Or(operands) => operands
+                .iter()
+                .map(Self::measure_temporal_depth)
+                .max()
+                .unwrap_or(0),
+        }
+    }
+
     /// Lists the conditions from left to right, each with whether it is a step condition.
     pub(crate) fn list_conditions(&self) -> Vec<(ConditionId, bool)> {
         match self {

@@ -196,6 +196,19 @@ fn known_issue_exported_terminal_may_use_a_value_of_an_unnamed_type() {
 }
 
 #[test]
+fn exported_terminal_may_have_unnamed_types_beside_a_writing_call() {
+    let sandbox = Sandbox::new(
+        "var phase: enum { Idle, Done };
+        function take(var result_: 0..1): 0..1; begin result_ := 1; return 1; end;
+        function is_done(): boolean; var n: 0..1; marks: array [0..1] of enum { Set };
+        begin clear marks; marks[take(n)] := marks[0]; return phase = (take(n) = 1 ? Done : Idle); end;
+        startstate begin phase := Done; end; terminal is_done();",
+    );
+    sandbox.write_file("model.m", sandbox.run_command("export model.m", 0).stdout);
+    sandbox.check_model("--deadlock stuck", 0);
+}
+
+#[test]
 fn exported_rule_without_a_guard_has_begin() {
     let sandbox = Sandbox::new(
         "var x: 0..1; startstate x := 0; end; rule x := 1; end; rule BEGIN x := 0; end;",

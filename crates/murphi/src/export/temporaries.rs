@@ -157,11 +157,11 @@ impl Exporter<'_> {
             _ if !expressions.iter().any(|it| self.has_write(it)) => String::new(),
             StatementKind::Alias { .. } | StatementKind::Call(_) => String::new(),
             StatementKind::Assign { target, value } if self.has_write(target) => {
-                self.store_value(value) + &self.extract_writes(target)
+                self.store_operand(value) + &self.extract_writes(target)
             }
             StatementKind::If { .. } => self.store_chain(&expressions, |it| format!("!{it}")),
             StatementKind::Switch { value, .. } => {
-                let (text, value) = (self.store_value(value), self.format_bound(value));
+                let (text, value) = (self.store_operand(value), self.format_bound(value));
                 let labels = &expressions[1..];
                 match labels.iter().any(|it| self.has_write(it)) {
                     true => text + &self.store_chain(labels, |it| format!("({value}) != {it}")),
@@ -202,7 +202,7 @@ impl Exporter<'_> {
         };
         let text = operands[..last]
             .iter()
-            .map(|it| self.store_value(it))
+            .map(|it| self.store_operand(it))
             .join("");
         text + &self.extract_writes(operands[last])
     }
@@ -215,11 +215,21 @@ impl Exporter<'_> {
     ) -> String {
         let mut text = String::new();
         for operand in operands {
-            text += &self.store_value(operand);
+            text += &self.store_operand(operand);
             let value = format!("({})", self.format_bound(operand));
             text += &format!("if {} then ", format_continuation(value));
         }
         text + &"end; ".repeat(operands.len())
+    }
+
+    /// As [`Self::store_value`], but only tests an `operand` whose type may have no usable name.
+    fn store_operand(&mut self, operand: &Expression) -> String {
+        match operand.type_id == TypeId::BOOLEAN || self.model.types.is_integer(operand.type_id) {
+            true => self.store_value(operand),
+            false => {
+                self.extract_writes(operand) + &self.format_exit(self.format_success_test(operand))
+            }
+        }
     }
 
     /// Returns the statements that evaluate `expression` once, and exit if it fails.

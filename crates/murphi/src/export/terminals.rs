@@ -131,8 +131,8 @@ impl Exporter<'_> {
     pub(super) fn append_check(&mut self, id: FunctionId, syntax: &ast::Function) {
         let function = &self.model.functions[id];
         let result_type = self.get_result_type(id);
-        let result =
-            result_type.map(|it| format!("var result_: {}", self.declare_type(it, function.span)));
+        let result = result_type
+            .map(|it| format!("var result_{id}_: {}", self.declare_type(it, function.span)));
         let parameters = syntax.parameters.iter().map(|it| {
             let span = it.binding.names[0].span.extend_to(it.binding.value.span);
             let marker = if it.is_reference { "var " } else { "" };
@@ -246,7 +246,7 @@ impl Exporter<'_> {
             StatementKind::Error(_) => "return false".to_owned(),
             StatementKind::Return(Some(value)) if self.get_result_type(function).is_some() => {
                 let exit = self.format_exit(test.clone());
-                format!("{exit}result_ := {}; return true", format(value))
+                format!("{exit}result_{function}_ := {}; return true", format(value))
             }
             StatementKind::Return(_) => format!("return {}", test.as_deref().unwrap_or("true")),
             _ => return None,

@@ -12,4 +12,5 @@
 - **Test:** In `replay`: `a_blocked_schedule_*`, `a_failure_beyond_a_blocked_schedule_matters_only_if_a_goal_is_not_found` and `the_search_for_a_goal_uses_symmetry`.
   `a_distant_goal_does_not_make_a_blocked_schedule_undecided` expected 0 for a goal that was never found. It now has a goal that the search reaches,
   and its old input must be undecided.
-- **Cost:** Exit code 3 for a correct fix whose goal is out of reach within the timeout. The stranded update of the outbox model replays in 0.8 s instead of 0.5 s.
+- **Cost:** Exit code 3 for a correct fix whose goal is out of reach within the timeout. A blocked replay with 20 symmetric processes and a distant goal took 35 s instead of 0.03 s.
+  The stranded update of the outbox model replays in 0.8 s instead of 0.5 s.

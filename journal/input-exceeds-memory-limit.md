@@ -8,4 +8,5 @@
 - **Measured:** Loading a suite took 55 bytes per byte of tables, and 1.35 KiB per combination of a sweep.
 - **Not changed:** `validate` has no memory limit, and reads lines of under 16 MiB. The limit of `report` covers only the trace of a run in a log.
 - **Test:** In `resource_limits`: `a_schedule_is_read_within_the_memory_limit` and `a_suite_beyond_the_memory_limit_is_refused`.
-- **Cost:** A suite file of over a fiftieth of the memory limit is refused even if it consists of comments.
+- **Cost:** A suite file of over a fiftieth of the memory limit is refused even if it consists of comments, or `--filter` selects few runs.
+  That refuses 14,000 runs at 64 MiB, which version 0.2.0 loaded.

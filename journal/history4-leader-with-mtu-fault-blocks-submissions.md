@@ -11,4 +11,4 @@ Case `history4-leader-with-mtu-fault-blocks-submissions`, found by an independen
 
 **Test.** `replicated_log::a_leader_that_receives_no_large_request_hands_over` and `a_leader_whose_large_responses_are_lost_hands_over`. Both failed before.
 
-**Cost.** One more round trip after a timeout, and one more message in client protocol 4. A client whose own link has that fault can cause a handover every 5 min.
+**Cost.** One more round trip after a timeout, and one more message in client protocol 4.

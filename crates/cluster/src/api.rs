@@ -25,7 +25,7 @@ pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// what it changes exactly, and never by a selection that the leader would evaluate again.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Any node answers this. Only the leader answers the others.
+    /// Any node answers this and [`Self::Ping`]. Only the leader answers the others.
     LocateLeader {
         /// From the client's cluster file.
         generation: Generation,

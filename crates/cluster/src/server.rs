@@ -101,7 +101,7 @@ impl Server {
             )
             .await;
         }
-        if !self.member.is_leader() {
+        if !self.member.is_leader() && !matches!(request, Request::Ping(_)) {
             return Err(ProposeError::NotLeader.into());
         }
         match request {

@@ -166,7 +166,14 @@ impl Session {
     /// Lists the addresses of the nodes that do not answer within `max_wait`.
     pub async fn list_silent_addresses(&self, max_wait: Duration) -> Vec<String> {
         let probes = self.addresses.iter().map(async |address| {
-            let probe = probe_node(&self.network, address, &self.config, &self.transfers, None);
+            let probe = probe_node(
+                &self.network,
+                address,
+                &self.config,
+                &self.transfers,
+                None,
+                false,
+            );
             let has_answered = matches!(timeout(max_wait, probe).await, Ok(Ok(_)));
             (!has_answered).then(|| address.clone())
         });
@@ -175,20 +182,23 @@ impl Session {
 
     /// Asks a growing number of nodes at once, so that dead and paused ones cost little time.
     ///
-    /// After a timeout, a leader counts as silent unless it also exchanges large packets.
+    /// After a timeout, a node counts as silent unless it also exchanges large packets.
     async fn find_leader(&mut self) -> Connection {
         self.load_nodes();
         let has_timed_out = self.has_timed_out;
         let (network, config, transfers) = (&self.network, &self.config, &self.transfers);
         let probe = async |address: String, unreachable_leader| {
-            let probe = timeout(LOCATE_WAIT + ATTEMPT_TIMEOUT, async {
-                let (mut connection, response) =
-                    probe_node(network, &address, config, transfers, unreachable_leader).await?;
-                if has_timed_out && matches!(response, Response::IsLeader { .. }) {
-                    connection.call(&Request::Ping(vec![0; PING_BYTES])).await?;
-                }
-                io::Result::Ok((connection, response))
-            });
+            let probe = timeout(
+                LOCATE_WAIT + ATTEMPT_TIMEOUT,
+                probe_node(
+                    network,
+                    &address,
+                    config,
+                    transfers,
+                    unreachable_leader,
+                    has_timed_out,
+                ),
+            );
             let result = probe.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
             (address, result)
         };
@@ -256,12 +266,17 @@ async fn probe_node(
     config: &ClusterConfig,
     transfers: &TransferMonitor,
     unreachable_leader: Option<String>,
+    sends_large_ping: bool,
 ) -> io::Result<(Connection, Response)> {
     let stream = network.connect(address, Service::Client).await?;
     // Many probes must not add up to a transfer.
     transfers.start_attempt();
     let (reader, writer) = split_into_frames(transfers.monitor_stream(stream), MAX_RESPONSE_BYTES);
     let mut connection = Connection { reader, writer };
+    // This is first, so that a node with the leader's fault does not ask for the leadership.
+    if sends_large_ping {
+        connection.call(&Request::Ping(vec![0; PING_BYTES])).await?;
+    }
     let response = connection
         .call(&Request::LocateLeader {
             generation: config.generation.clone(),

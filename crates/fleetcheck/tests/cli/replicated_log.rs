@@ -337,33 +337,42 @@ fn a_leader_that_clients_cannot_reach_hands_over() {
     assert_history(&mut cluster.create_client(), &[run]);
 }
 
-/// The cluster is idle, so only the client sends or receives a large message.
-fn check_leader_with_wrong_mtu(direction: Direction, use_cluster: impl FnOnce(&TestCluster)) {
+/// The first `faulty_count` nodes have the fault. The cluster is idle, so only the client sends or receives
+/// a large message.
+fn check_leader_with_wrong_mtu(
+    direction: Direction,
+    faulty_count: usize,
+    use_cluster: impl FnOnce(&TestCluster),
+) {
     let sandbox = Sandbox::new(format!("-- {}\n{COUNTER}", "comment ".repeat(1000)));
-    let mut cluster = TestCluster::start(&sandbox, 1);
+    let worker_count = 2 * faulty_count - 1;
+    let mut cluster = TestCluster::start(&sandbox, worker_count);
     cluster.run_command("check model.m", 0);
-    (0..4).for_each(|node| cluster.kill_node(node));
+    let node_count = cluster.nodes.len();
+    (0..node_count).for_each(|node| cluster.kill_node(node));
     // Node 0 campaigns first.
-    let address = cluster.get_address(0).replace(".1:", ".9:");
-    let proxy = MtuProxy::start(cluster.get_address(0), &address);
-    cluster.restart_node_with_options(0, &format!("{CLUSTER} --listen {address}"));
-    (1..4).for_each(|node| cluster.restart_node(node));
-    wait_for_voters(&mut cluster.create_client(), 4);
-    wait_until(|| cluster.get_status().live.workers.len() == 1);
-    proxy.drop_large_records(direction);
+    let proxies = Vec::from_iter((0..faulty_count).map(|node| {
+        let address = cluster.get_address(node).replace(".1:", ".9:");
+        cluster.restart_node_with_options(node, &format!("{CLUSTER} --listen {address}"));
+        MtuProxy::start(cluster.get_address(node), &address)
+    }));
+    (faulty_count..node_count).for_each(|node| cluster.restart_node(node));
+    wait_for_voters(&mut cluster.create_client(), node_count);
+    wait_until(|| cluster.get_status().live.workers.len() == worker_count);
+    (proxies.iter()).for_each(|proxy| proxy.drop_large_records(direction));
     use_cluster(&cluster);
 }
 
 #[test]
 fn a_leader_that_receives_no_large_request_hands_over() {
-    check_leader_with_wrong_mtu(Direction::ToNode, |cluster| {
+    check_leader_with_wrong_mtu(Direction::ToNode, 1, |cluster| {
         cluster.run_command("submit model.m --timeout 90s", 0);
     });
 }
 
 #[test]
 fn a_leader_whose_large_responses_are_lost_hands_over() {
-    check_leader_with_wrong_mtu(Direction::FromNode, |cluster| {
+    check_leader_with_wrong_mtu(Direction::FromNode, 1, |cluster| {
         cluster.run_command("status 1 --timeout 90s", 0);
     });
 }
@@ -371,11 +380,18 @@ fn a_leader_whose_large_responses_are_lost_hands_over() {
 /// `check` repeats its requests in this way.
 #[test]
 fn requests_with_short_timeouts_replace_a_leader_that_receives_no_large_request() {
-    check_leader_with_wrong_mtu(Direction::ToNode, |cluster| {
+    check_leader_with_wrong_mtu(Direction::ToNode, 1, |cluster| {
         let mut client = cluster.create_client();
         client.set_timeout(Duration::from_secs(2));
         let submission = Submission::new(RunSpec::new("model.m", " ".repeat(8000) + COUNTER));
         let is_accepted = (0..45).any(|_| client.submit_run(&submission).is_ok());
         assert!(is_accepted, "the leader has not handed over");
+    });
+}
+
+#[test]
+fn a_leader_does_not_hand_over_to_a_node_that_receives_no_large_request() {
+    check_leader_with_wrong_mtu(Direction::ToNode, 2, |cluster| {
+        cluster.run_command("submit model.m --timeout 90s", 0);
     });
 }

@@ -246,6 +246,8 @@ fn a_run_gets_the_excluded_workers_again_if_another_has_returned() {
     (0..2).for_each(|_| harness.exhaust_member(1, 1));
     harness.assert_members(1, &[0, 1, 2]);
     harness.exhaust_member(1, 1);
+    harness.assert_members(1, &[1, 2]);
+    harness.exhaust_member(1, 1);
     assert!(harness.ended_runs.contains(&1));
 }
 
@@ -267,6 +269,18 @@ fn a_run_gets_an_excluded_worker_again_if_its_memory_limit_was_raised() {
     harness.connect_node_with_memory(0, 4096);
     harness.exhaust_member(1, 1);
     harness.assert_members(1, &[0, 1]);
+}
+
+/// Every member reports a shortage of the sets, whichever has caused it.
+#[test]
+fn a_run_is_repeated_without_the_smallest_workers_although_the_largest_reports_first() {
+    let mut harness = Harness::with_memory_limits(4, &[1000, 60, 64, 200]);
+    for expected in [&[0, 3][..], &[0]] {
+        harness.exhaust_member(1, 0);
+        harness.assert_members(1, expected);
+    }
+    harness.exhaust_member(1, 0);
+    assert!(harness.ended_runs.contains(&1));
 }
 
 #[test]

@@ -118,7 +118,7 @@ impl Exhaustion {
             } else if context.leader_node == Some(reporter) && usable_nodes.len() > 1 {
                 // The leader's answers to clients take memory that no run can spill.
                 self.excluded_nodes.insert(reporter);
-            } else if small_nodes.contains(&reporter) && small_nodes != usable_nodes {
+            } else if !small_nodes.is_empty() {
                 // One member confirms a counterexample, and may hold all sets.
                 self.excluded_nodes.extend(small_nodes);
             } else if !candidates.is_subset(&self.tried_candidates) {

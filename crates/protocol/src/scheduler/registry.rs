@@ -117,18 +117,22 @@ impl WorkerRegistry {
         full_disks.map(|disk| disk.1).collect()
     }
 
-    /// Returns those of `nodes` whose memory limit exceeds that of `reference` by at most an eighth.
-    /// The default limits of equal machines differ slightly.
-    pub fn list_small_workers(
-        &self,
-        nodes: &BTreeSet<NodeId>,
-        reference: NodeId,
-    ) -> BTreeSet<NodeId> {
+    /// Returns a proper subset of `nodes`: those whose memory limit exceeds that of `reporter` by at most an
+    /// eighth, since the default limits of equal machines differ slightly. If those are all, the least limit
+    /// replaces that of `reporter`, because every member reports a shortage of the sets.
+    pub fn list_small_workers(&self, nodes: &BTreeSet<NodeId>, reporter: NodeId) -> Vec<NodeId> {
         let get_limit = |node: &NodeId| Some(self.entries.get(node)?.hello.memory_limit);
-        let max_limit = get_limit(&reference).map(|limit| limit.saturating_add(limit / 8));
-        (nodes.iter().copied())
-            .filter(|node| get_limit(node) <= max_limit)
-            .collect()
+        let select_nodes = |limit: u64| {
+            let is_small = |node: &NodeId| get_limit(node) <= Some(limit.saturating_add(limit / 8));
+            Vec::from_iter(nodes.iter().copied().filter(is_small))
+        };
+        let limits = [
+            get_limit(&reporter),
+            nodes.iter().filter_map(get_limit).min(),
+        ];
+        (limits.into_iter().flatten().map(select_nodes))
+            .find(|small_nodes| small_nodes.len() < nodes.len())
+            .unwrap_or_default()
     }
 
     /// Returns the entry of `worker`, if it is the node's current process and has a session.

@@ -82,6 +82,10 @@ pub(crate) const NON_NATIVE_OPERATORS: &[&str] = &[
 /// stand for the operators that TLC implements in Java.
 pub(crate) const COMMUNITY_OVERRIDES: &[BuiltinModule] = list_modules!["../modules/community/";
     "BagsExt", "Bitwise", "CBOR", "CSV", "Combinatorics", "DyadicRationals", "FiniteSetsExt",
-    "Functions", "GraphSearch", "GraphViz", "Graphs", "IOUtils", "SVG", "SequencesExt",
+    "Functions", "GraphViz", "Graphs", "IOUtils", "SVG", "SequencesExt",
     "Statistics", "UndirectedGraphs", "VectorClocks",
 ];
+
+/// Modules that only [`COMMUNITY_OVERRIDES`] import. They replace nothing in a file of the same name.
+pub(crate) const HELPER_MODULES: &[BuiltinModule] =
+    list_modules!["../modules/community/"; "GraphSearch"];

@@ -3,7 +3,9 @@
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
-use crate::library::{BuiltinModule, COMMUNITY_OVERRIDES, PREDEFINED_SYMBOLS, STANDARD_MODULES};
+use crate::library::{
+    BuiltinModule, COMMUNITY_OVERRIDES, HELPER_MODULES, PREDEFINED_SYMBOLS, STANDARD_MODULES,
+};
 use crate::source::BUILTIN_DIRECTORY;
 use crate::syntax::ast::{Module, Name, Unit};
 use crate::syntax::lexer::{Token, TokenKind, tokenize_modules};
@@ -79,6 +81,16 @@ impl ModuleSet {
         }
     }
 
+    /// Whether `operator` of the override of `module` may replace a definition in a file of that name. The
+    /// override of a community module replaces only the operators that it defines and exports itself.
+    pub fn is_replacement(&self, module: &str, operator: &str) -> bool {
+        let is_listed = |list: &[BuiltinModule]| list.iter().any(|it| it.name == module);
+        let is_export = |unit: &Unit| matches!(unit, Unit::Definition(it) if it.name.text == operator && !it.is_local);
+        is_listed(STANDARD_MODULES)
+            || is_listed(COMMUNITY_OVERRIDES)
+                && self.overrides[module].syntax.units.iter().any(is_export)
+    }
+
     pub fn is_in_override(&self, span: Span) -> bool {
         (self.overrides.values()).any(|parsed| parsed.syntax.name.span.file == span.file)
     }
@@ -110,7 +122,9 @@ impl ModuleSet {
         }
         let parsed = parse_builtin(specification, builtin)?;
         for Import { name, .. } in parsed.list_imports() {
-            let imported = list_builtin_modules().find(|it| it.name == name.text);
+            let imported = list_builtin_modules()
+                .chain(HELPER_MODULES)
+                .find(|it| it.name == name.text);
             self.add_override(specification, imported.expect("the import is built in"))?;
         }
         // A second copy of `RealTime` would declare its variable again. It has no native operator.

@@ -22,20 +22,25 @@ const MODULES: [(&str, &str); 2] = [
 ];
 
 fn check_assumption(formula: &str) -> Result<(), String> {
+    let body = format!("EXTENDS Integers, Bags, Functions, SequencesExt ASSUME {formula}");
+    check_modules(&body, &MODULES)
+}
+
+/// Checks the assumptions of the root module `body`. `modules` are the names and bodies of the files.
+fn check_modules(body: &str, modules: &[(&str, &str)]) -> Result<(), String> {
     let create_module = |name: &str, body: &str| SourceFile {
         name: format!("{name}.tla"),
         text: format!("---- MODULE {name} ----\n{body}\n===="),
     };
-    let body = format!("EXTENDS Integers, Bags, Functions, SequencesExt ASSUME {formula}");
     let config = SourceFile {
         name: "Main.cfg".to_owned(),
         text: String::new(),
     };
     let find_module = &mut |name: &str| {
-        let module = MODULES.iter().find(|module| module.0 == name);
+        let module = modules.iter().find(|module| module.0 == name);
         Ok(module.map(|module| create_module(name, module.1)))
     };
-    let (main, stop) = (create_module("Main", &body), Default::default());
+    let (main, stop) = (create_module("Main", body), Default::default());
     let specification =
         load_specification(main, config, &BTreeMap::new(), None, find_module, &stop);
     let specification = specification.unwrap_or_else(|error| panic!("{error}"));
@@ -82,4 +87,33 @@ fn the_replaced_operators_on_sequences_keep_their_values() {
     ] {
         assert_eq!(check_assumption(formula), Ok(()), "{formula}");
     }
+}
+
+#[test]
+fn a_file_keeps_the_definitions_that_are_not_native_in_its_community_module() {
+    let cases = [
+        (
+            "GraphSearch",
+            "FindReachable(a, b, F(_, _))",
+            "FindReachable(1, {}, LAMBDA a, b : TRUE)",
+        ),
+        ("SequencesExt", "Len(s)", "Len(<<>>)"),
+        ("FiniteSetsExt", "Cardinality(S)", "Cardinality({})"),
+        ("Bitwise", "a + b", "1 + 1"),
+        ("DyadicRationals", "FindDivisor(a, b)", "FindDivisor(1, 1)"),
+    ];
+    let failures = cases.into_iter().filter_map(|(name, header, call)| {
+        let body = format!("EXTENDS {name} ASSUME {call} = 9");
+        let result = check_modules(&body, &[(name, &format!("{header} == 9"))]);
+        result.err().map(|error| (name, error))
+    });
+    assert_eq!(Vec::from_iter(failures), []);
+}
+
+#[test]
+#[should_panic(expected = "the definition was replaced")]
+fn known_issue_a_module_named_like_a_community_module_keeps_its_definitions() {
+    let module = ("Combinatorics", "choose(n, k) == 9");
+    check_modules("EXTENDS Combinatorics ASSUME choose(1, 1) = 9", &[module])
+        .expect("the definition was replaced");
 }

@@ -73,13 +73,17 @@ pub fn import_file_module<'a>(
     }
     let is_override = module_set.is_in_override(key);
     if !is_override && let Some(parsed) = module_set.overrides.get(module.name.text.as_str()) {
-        replacements = Some(import_file_module(resolver, instantiation, parsed)?);
+        let mut natives = import_file_module(resolver, instantiation, parsed)?
+            .scope
+            .clone();
+        (natives.entries).retain(|name, _| module_set.is_replacement(&module.name.text, name));
+        replacements = Some(natives);
     }
     let context = match is_shared {
         true => &mut shared_instantiation,
         false => &mut *instantiation,
     };
-    let replacements = replacements.as_ref().map(|exports| &exports.scope);
+    let replacements = replacements.as_ref();
     let exports = grow_stack(|| resolve_module(resolver, context, module, scope, replacements))?;
     let exports = Rc::new(exports);
     if !is_override {

@@ -163,11 +163,16 @@ impl<'a> ModuleBuilder<'a, '_> {
         let extended = import_module(self.resolver, self.instantiation, &exports.scope, name)?;
         for (text, (binding, visibility)) in &extended.scope.entries {
             if *visibility != Visibility::Private {
+                // Before the first unit, only the names around a submodule and the native operators are private.
+                // As in TLC, an extended module hides them.
+                if let Some((_, Visibility::Private)) = exports.scope.entries.get(text) {
+                    exports.scope.entries.remove(text);
+                }
                 exports.scope.import(text, binding, *visibility);
             }
         }
         for assumption in &extended.assumptions {
-            if !(exports.assumptions.iter()).any(|it| it.formula.span == assumption.formula.span) {
+            if !(exports.assumptions.iter()).any(|it| it.formula == assumption.formula) {
                 exports.assumptions.push(assumption.clone());
             }
         }

@@ -20,7 +20,8 @@ use crate::pluscal::check_translations;
 use crate::resolve::{Formulas, is_recursive, resolve_modules};
 use crate::rewrite::{find_alias, inline_aliases};
 use crate::search_values::{
-    assign_level_variable, check_constants, check_postconditions, declare_level,
+    assign_level_under_enabled, assign_level_variable, check_constants, check_postconditions,
+    declare_level,
 };
 use crate::source::is_builtin_source;
 use crate::syntax::ast::Name;
@@ -151,6 +152,9 @@ fn fill_specification(
     check_translations(specification);
     check_field_names(specification);
     mark_kept_variables(specification);
+    if has_level {
+        assign_level_under_enabled(specification);
+    }
     apply_config(specification, &config, &formulas, stop)?;
     if has_level {
         assign_level_variable(specification)?;

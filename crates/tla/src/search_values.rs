@@ -9,7 +9,8 @@ use crate::load::compositions::is_composition;
 use crate::resolve::Formulas;
 use crate::source::is_builtin_source;
 use crate::{
-    Binder, Builtin, DefinitionId, Diagnostic, Expr, ExprKind, Level, Result, Specification, Value,
+    Binder, Builtin, DefinitionId, Diagnostic, Expr, ExprKind, Level, Result, Span, Specification,
+    Value, VariableId,
 };
 
 /// The counts of a finished search, as TLC defines them.
@@ -212,6 +213,43 @@ pub(crate) fn declare_level(
     true
 }
 
+/// Returns `variable' = variable + 1`.
+fn create_increment(variable: VariableId, span: Span) -> Expr {
+    let create = |builtin, operands| Expr::new(ExprKind::Builtin(builtin, operands), span);
+    let level = Expr::new(ExprKind::Variable(variable), span);
+    let sum = create(
+        Builtin::Add,
+        vec![level.clone(), Expr::create_index(1, span)],
+    );
+    create(
+        Builtin::Equal,
+        vec![create(Builtin::Prime, vec![level]), sum],
+    )
+}
+
+/// Makes each `ENABLED` assign the variable of [`declare_level`] first. Its operand may use an action of the
+/// next-state action as a condition, which reads that variable after [`assign_level_variable`].
+pub(crate) fn assign_level_under_enabled(specification: &mut Specification) {
+    fn visit(node: &mut Expr, variable: VariableId) {
+        grow_stack(|| node.visit_children_mut(|child| visit(child, variable)));
+        let ExprKind::Builtin(Builtin::Enabled, operands) = &mut node.kind else {
+            return;
+        };
+        // `ENABLED <<A>>_v` must keep its form.
+        let action = match &mut operands[0] {
+            Expr {
+                kind: ExprKind::Builtin(Builtin::ActionAndChange, parts),
+                ..
+            } => &mut parts[0],
+            operand => operand,
+        };
+        let conjuncts = vec![create_increment(variable, action.span), action.clone()];
+        action.kind = ExprKind::Builtin(Builtin::And, conjuncts);
+    }
+    let variable = specification.variables.len() - 1;
+    (specification.definitions.iter_mut()).for_each(|it| visit(&mut it.body, variable));
+}
+
 /// Makes the variable of [`declare_level`] count the steps, and hides it in the view. The search
 /// keeps the first state of each view in breadth-first order, so its level is that of TLC.
 pub(crate) fn assign_level_variable(specification: &mut Specification) -> Result<()> {
@@ -229,11 +267,7 @@ pub(crate) fn assign_level_variable(specification: &mut Specification) -> Result
     let create = |builtin, operands| Expr::new(ExprKind::Builtin(builtin, operands), span);
     let create_variable = |index| Expr::new(ExprKind::Variable(index), span);
     let (level, one) = (create_variable(variable), Expr::create_index(1, span));
-    let next_level = create(Builtin::Add, vec![level.clone(), one.clone()]);
-    let increment = create(
-        Builtin::Equal,
-        vec![create(Builtin::Prime, vec![level.clone()]), next_level],
-    );
+    let increment = create_increment(variable, span);
     let start = create(Builtin::Equal, vec![level, one]);
     behavior.init = Expr::new(
         ExprKind::Builtin(Builtin::And, vec![start, behavior.init.clone()]),

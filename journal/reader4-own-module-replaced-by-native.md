@@ -4,11 +4,12 @@
 - **Symptom:** "Verified" for a violated invariant that used an operator of the project's own `GraphSearch.tla` or `Graphs.tla`.
 - **Cause:** A built-in module replaced every definition with a name and arity in its scope. That included the internal helper `GraphSearch`, and the
   standard operators that an override only imports, such as `Len` in `SequencesExt`. TLC replaces neither.
-- **Fix:** The override of a community module replaces only what it defines and exports itself, and the helper replaces nothing.
-- **Open:** `AreConnectedIn` in an own `Graphs.tla` is still replaced. TLC does that if the community modules are on its class path, and otherwise evaluates the
-  text. The file does not say which is meant.
-- **Not attempted:** Replacing only the texts of known releases. Any other release would then run its placeholder bodies and its definitions over
-  infinite sets, or fold in another order than TLC.
-- **Test:** `native_operators::a_file_keeps_the_definitions_that_are_not_native_in_its_community_module`, and
-  `known_issue_a_module_named_like_a_community_module_keeps_its_definitions`.
-- **Cost:** None.
+- **Fix:** The override of a community module replaces only what it defines and exports itself, and the helper replaces nothing. It does so only if the
+  checksum of the file's definition, with those that it uses in the file, is in `checksums.txt`. That list covers the modules of the public test corpus.
+  That lacks `DyadicRationals`, whose `Reduce` is still replaced by name: as written, it failed on `Half(Zero)`.
+  A refusal applies whatever the text. Of the other replaced definitions in the corpus, only `IOEnv`
+  is a placeholder, and evaluating that is refused, since it chooses from an infinite set. The bodies of other versions were not checked.
+- **Not chosen:** Trusting each file from `--library`, where a project's own modules can be too.
+- **Test:** `native_operators::a_file_with_the_name_of_a_community_module_keeps_its_own_definitions`. The tests of the built-in operators now use
+  the real modules instead of stand-ins.
+- **Cost:** A definition that differs in another version is evaluated as written. It can then be slower, be refused, or fold a set in another order than TLC.

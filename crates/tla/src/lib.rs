@@ -2,6 +2,7 @@
 
 mod builtin;
 mod checks;
+mod community;
 mod config;
 mod equivalence;
 mod field_names;

@@ -78,8 +78,8 @@ pub(crate) const NON_NATIVE_OPERATORS: &[&str] = &[
     "_TEPosition",
 ];
 
-/// Definitions that replace those with the same name and arity in a module of the same name. They
-/// stand for the operators that TLC implements in Java.
+/// Definitions that replace those with the same name and arity in a module of the same name, if
+/// [`crate::community`] recognizes them. They stand for the operators that TLC implements in Java.
 pub(crate) const COMMUNITY_OVERRIDES: &[BuiltinModule] = list_modules!["../modules/community/";
     "BagsExt", "Bitwise", "CBOR", "CSV", "Combinatorics", "DyadicRationals", "FiniteSetsExt",
     "Functions", "GraphViz", "Graphs", "IOUtils", "SVG", "SequencesExt",

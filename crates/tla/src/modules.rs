@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
+use crate::community::list_replaced_operators;
 use crate::library::{
     BuiltinModule, COMMUNITY_OVERRIDES, HELPER_MODULES, PREDEFINED_SYMBOLS, STANDARD_MODULES,
 };
@@ -21,7 +22,7 @@ const MODULE_LIMIT: usize = 1000;
 pub(crate) struct ParsedModule {
     pub syntax: Module,
     pub is_builtin: bool,
-    tokens: Vec<Token>,
+    pub tokens: Vec<Token>,
     /// The string literals, in the order in which TLC ranks them.
     strings: Vec<String>,
 }
@@ -39,6 +40,8 @@ pub(crate) struct ModuleSet {
     /// The native operators, by the name of the module whose definitions they replace. These modules
     /// import only each other, so neither a file nor the configuration changes them.
     pub overrides: HashMap<&'static str, ParsedModule>,
+    /// By community module, the operators of its file that its override replaces.
+    replaced_operators: HashMap<&'static str, Vec<String>>,
     /// The modules that follow the first one of a file. One is imported only if no file and no
     /// standard module has its name.
     trailing_modules: HashMap<String, ParsedModule>,
@@ -70,6 +73,13 @@ impl ModuleSet {
                 set.add_override(specification, builtin)?;
             }
         }
+        for BuiltinModule { name, .. } in COMMUNITY_OVERRIDES {
+            if let Some(file) = set.modules.get(*name) {
+                let operators =
+                    list_replaced_operators(file, &set.overrides[name], &specification.sources);
+                set.replaced_operators.insert(name, operators);
+            }
+        }
         Ok(set)
     }
 
@@ -81,14 +91,11 @@ impl ModuleSet {
         }
     }
 
-    /// Whether `operator` of the override of `module` may replace a definition in a file of that name. The
-    /// override of a community module replaces only the operators that it defines and exports itself.
+    /// Whether `operator` of the override of `module` may replace a definition in a file of that name.
     pub fn is_replacement(&self, module: &str, operator: &str) -> bool {
-        let is_listed = |list: &[BuiltinModule]| list.iter().any(|it| it.name == module);
-        let is_export = |unit: &Unit| matches!(unit, Unit::Definition(it) if it.name.text == operator && !it.is_local);
-        is_listed(STANDARD_MODULES)
-            || is_listed(COMMUNITY_OVERRIDES)
-                && self.overrides[module].syntax.units.iter().any(is_export)
+        STANDARD_MODULES.iter().any(|it| it.name == module)
+            || (self.replaced_operators.get(module))
+                .is_some_and(|it| it.iter().any(|it| it == operator))
     }
 
     pub fn is_in_override(&self, span: Span) -> bool {

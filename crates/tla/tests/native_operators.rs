@@ -1,46 +1,39 @@
 //! The operators that are native in TLC evaluate all of their operands. The answers are TLC's.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 
 use fleetcheck_tla::{Interpreter, SourceFile, load_specification};
 
-/// Stand-ins for community modules, whose definitions the built-in ones replace.
-const MODULES: [(&str, &str); 2] = [
-    (
-        "Functions",
-        "FoldFunctionOnSet(op(_, _), base, fun, indices) == 0",
-    ),
-    (
-        "SequencesExt",
-        "Contains(s, e) == 0
-        RemoveFirst(s, e) == 0
-        SelectInSubSeq(seq, from, to, Test(_)) == 0
-        SelectLastInSubSeq(seq, from, to, Test(_)) == 0
-        ReplaceFirstSubSeq(r, s, t) == 0
-        ReplaceAllSubSeqs(r, s, t) == 0",
-    ),
-];
-
+/// Checks `formula` with the community modules of the corpus.
 fn check_assumption(formula: &str) -> Result<(), String> {
+    let shared = PathBuf::from(std::env::var_os("FLEETCHECK_SHARED").unwrap());
     let body = format!("EXTENDS Integers, Bags, Functions, SequencesExt ASSUME {formula}");
-    check_modules(&body, &MODULES)
+    check_root(&body, |name| {
+        let path = shared.join(format!("tla/tlaplus_CommunityModules/{name}.tla"));
+        std::fs::read_to_string(path).ok()
+    })
 }
 
-/// Checks the assumptions of the root module `body`. `modules` are the names and bodies of the files.
-fn check_modules(body: &str, modules: &[(&str, &str)]) -> Result<(), String> {
-    let create_module = |name: &str, body: &str| SourceFile {
+fn format_module(name: &str, body: &str) -> String {
+    format!("---- MODULE {name} ----\n{body}\n====")
+}
+
+/// Checks the assumptions of the root module `body`. `read_module` returns the file of a module, if it has one.
+fn check_root(body: &str, read_module: impl Fn(&str) -> Option<String>) -> Result<(), String> {
+    let create_file = |name: &str, text| SourceFile {
         name: format!("{name}.tla"),
-        text: format!("---- MODULE {name} ----\n{body}\n===="),
+        text,
     };
     let config = SourceFile {
         name: "Main.cfg".to_owned(),
         text: String::new(),
     };
-    let find_module = &mut |name: &str| {
-        let module = modules.iter().find(|module| module.0 == name);
-        Ok(module.map(|module| create_module(name, module.1)))
-    };
-    let (main, stop) = (create_module("Main", body), Default::default());
+    let find_module = &mut |name: &str| Ok(read_module(name).map(|text| create_file(name, text)));
+    let (main, stop) = (
+        create_file("Main", format_module("Main", body)),
+        Default::default(),
+    );
     let specification =
         load_specification(main, config, &BTreeMap::new(), None, find_module, &stop);
     let specification = specification.unwrap_or_else(|error| panic!("{error}"));
@@ -48,6 +41,7 @@ fn check_modules(body: &str, modules: &[(&str, &str)]) -> Result<(), String> {
 }
 
 #[test]
+#[ignore = "needs the corpus in FLEETCHECK_SHARED"]
 fn an_error_in_an_operand_that_does_not_affect_the_result_is_reported() {
     for formula in [
         "EmptyBag (-) OPERAND = <<>>",
@@ -74,6 +68,7 @@ fn an_error_in_an_operand_that_does_not_affect_the_result_is_reported() {
 }
 
 #[test]
+#[ignore = "needs the corpus in FLEETCHECK_SHARED"]
 fn the_replaced_operators_on_sequences_keep_their_values() {
     for formula in [
         r"Contains(<<1, 2>>, 2) /\ ~Contains(<<1, 2>>, 3) /\ ~Contains(<<>>, Nat)",
@@ -90,7 +85,7 @@ fn the_replaced_operators_on_sequences_keep_their_values() {
 }
 
 #[test]
-fn a_file_keeps_the_definitions_that_are_not_native_in_its_community_module() {
+fn a_file_with_the_name_of_a_community_module_keeps_its_own_definitions() {
     let cases = [
         (
             "GraphSearch",
@@ -99,21 +94,29 @@ fn a_file_keeps_the_definitions_that_are_not_native_in_its_community_module() {
         ),
         ("SequencesExt", "Len(s)", "Len(<<>>)"),
         ("FiniteSetsExt", "Cardinality(S)", "Cardinality({})"),
+        ("Combinatorics", "choose(n, k)", "choose(1, 1)"),
+        (
+            "Graphs",
+            "AreConnectedIn(m, n, G)",
+            "AreConnectedIn(1, 1, 1)",
+        ),
+        ("IOUtils", "IOEnv", "IOEnv"),
         ("Bitwise", "a + b", "1 + 1"),
         ("DyadicRationals", "FindDivisor(a, b)", "FindDivisor(1, 1)"),
     ];
     let failures = cases.into_iter().filter_map(|(name, header, call)| {
         let body = format!("EXTENDS {name} ASSUME {call} = 9");
-        let result = check_modules(&body, &[(name, &format!("{header} == 9"))]);
+        let text = format_module(name, &format!("{header} == 9"));
+        let result = check_root(&body, |module| (module == name).then(|| text.clone()));
         result.err().map(|error| (name, error))
     });
     assert_eq!(Vec::from_iter(failures), []);
 }
 
 #[test]
-#[should_panic(expected = "the definition was replaced")]
-fn known_issue_a_module_named_like_a_community_module_keeps_its_definitions() {
-    let module = ("Combinatorics", "choose(n, k) == 9");
-    check_modules("EXTENDS Combinatorics ASSUME choose(1, 1) = 9", &[module])
-        .expect("the definition was replaced");
+fn the_reduction_of_a_dyadic_rational_is_replaced_by_name() {
+    let text = format_module("DyadicRationals", "Reduce(p) == p");
+    let body = "EXTENDS DyadicRationals ASSUME Reduce([num |-> 0, den |-> 2]).den = 1";
+    let read_module = |name: &str| (name == "DyadicRationals").then(|| text.clone());
+    assert_eq!(check_root(body, read_module), Ok(()));
 }

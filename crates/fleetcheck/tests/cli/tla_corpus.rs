@@ -22,7 +22,7 @@ const REFUSALS: &[(&str, &str)] = &[
     ("EWD998ChanID.cfg", "VIEW"),
 ];
 
-fn get_shared_directory(name: &str) -> PathBuf {
+pub fn get_shared_directory(name: &str) -> PathBuf {
     let shared = std::env::var_os("FLEETCHECK_SHARED").expect("FLEETCHECK_SHARED is set");
     Path::new(&shared).join(name)
 }

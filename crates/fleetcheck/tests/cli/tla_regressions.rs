@@ -5,7 +5,7 @@ use std::path::Path;
 use regex::Regex;
 
 use crate::support::{Output, Sandbox};
-use crate::tla_corpus::{Row, read_rows};
+use crate::tla_corpus::{Row, get_shared_directory, read_rows};
 
 const DIRECTORY: &str = concat!(
     env!("CARGO_MANIFEST_DIR"),
@@ -17,7 +17,11 @@ fn get_cell<'a>(row: &'a Row, column: &str) -> Option<&'a str> {
 }
 
 fn check_row(row: &Row, output_option: &str) -> Output {
-    let options = get_cell(row, "options").unwrap_or_default();
+    let mut options = get_cell(row, "options").unwrap_or_default().to_owned();
+    if options.contains("COMMUNITY_MODULES") {
+        let directory = get_shared_directory("tla/tlaplus_CommunityModules");
+        options = options.replace("COMMUNITY_MODULES", directory.to_str().unwrap());
+    }
     Sandbox::new("")
         .create_command(&format!("check {} {options} {output_option}", row["spec"]))
         .current_dir(DIRECTORY)
@@ -60,6 +64,12 @@ fn evaluation_cases_give_their_expected_results() {
 #[test]
 fn loading_cases_give_their_expected_results() {
     check_table("loading.tsv");
+}
+
+#[test]
+#[ignore = "needs the corpus in FLEETCHECK_SHARED"]
+fn community_cases_give_their_expected_results() {
+    check_table("community.tsv");
 }
 
 #[test]

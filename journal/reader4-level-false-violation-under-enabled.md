@@ -7,3 +7,5 @@
 - **Not chosen:** Copies of the actions. Step names, coverage and fairness identify an action by its definition.
 - **Test:** `tla_conformance`, with the recorded answers in `actions.txt`.
 - **Cost:** In such a specification, the result of an `ENABLED` is cached per level.
+- **Regression:** An independent, model-run test of the fix (case `lasttla4-unevaluated-enabled-in-init-refused`) found that the increment counted as a use of the
+  level in `Init`. It now has an empty span, which that check skips. `actions.txt` has the case.

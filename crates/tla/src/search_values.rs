@@ -243,7 +243,12 @@ pub(crate) fn assign_level_under_enabled(specification: &mut Specification) {
             } => &mut parts[0],
             operand => operand,
         };
-        let conjuncts = vec![create_increment(variable, action.span), action.clone()];
+        // The empty span distinguishes the increment from a `TLCGet("level")` in the source.
+        let span = Span {
+            end: action.span.start,
+            ..action.span
+        };
+        let conjuncts = vec![create_increment(variable, span), action.clone()];
         action.kind = ExprKind::Builtin(Builtin::And, conjuncts);
     }
     let variable = specification.variables.len() - 1;
@@ -257,7 +262,8 @@ pub(crate) fn assign_level_variable(specification: &mut Specification) -> Result
         return Ok(());
     };
     let (variable, span) = (specification.variables.len() - 1, behavior.next.span);
-    let is_level = |node: &Expr| node.kind == ExprKind::Variable(variable);
+    let is_level =
+        |node: &Expr| node.kind == ExprKind::Variable(variable) && node.span.start < node.span.end;
     if let Some(node) = specification.find_used_node([&behavior.init], is_level) {
         return Err(Diagnostic::unsupported(
             node.span,

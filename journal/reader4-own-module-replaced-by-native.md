@@ -13,3 +13,7 @@
 - **Test:** `native_operators::a_file_with_the_name_of_a_community_module_keeps_its_own_definitions`. The tests of the built-in operators now use
   the real modules instead of stand-ins.
 - **Cost:** A definition that differs in another version is evaluated as written. It can then be slower, be refused, or fold a set in another order than TLC.
+- **Follow-up:** An independent, model-run test of the fix (case `lasttla4-native-ignores-override-of-dependency`) appended a definition `odd` to `Bitwise.tla`, which the
+  checksum took for the `LET` name of `shiftR`. It now follows only the definitions in scope
+  (`a_later_definition_with_the_name_of_a_local_does_not_prevent_a_replacement`). That test also showed that a recognized operator ignores an
+  override of a definition that it uses, and an edit of another module. TLC with the community modules does the same, so `docs/tla.md` states it.

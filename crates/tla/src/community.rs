@@ -30,20 +30,26 @@ fn get_text<'a>(token: &Token, sources: &'a [SourceFile]) -> &'a str {
     }
 }
 
+/// Whether `definition` of `module` is in scope at the byte `offset`. Otherwise its name there is a local one.
+fn is_in_scope(module: &ParsedModule, definition: &Definition, offset: u32) -> bool {
+    let is_declaration = |unit: &Unit| matches!(unit, Unit::Recursive(operators) if operators.iter().any(|it| it.name.text == definition.name.text));
+    definition.span.start < offset || module.syntax.units.iter().any(is_declaration)
+}
+
 /// Returns the CRC-32 of the tokens of `operator`, and of the definitions in `module` that it names,
 /// directly or not.
 fn compute_checksum(module: &ParsedModule, operator: &str, sources: &[SourceFile]) -> u32 {
-    let (mut pending, mut visited) = (vec![operator], BTreeSet::from([operator]));
-    let mut hasher = crc32fast::Hasher::new();
-    while let Some(name) = pending.pop() {
-        let Some(definition) = list_definitions(module).find(|it| it.name.text == name) else {
-            continue;
-        };
+    let find_definition = |name: &str| list_definitions(module).find(|it| it.name.text == name);
+    let mut pending = Vec::from_iter(find_definition(operator));
+    let (mut visited, mut hasher) = (BTreeSet::from([operator]), crc32fast::Hasher::new());
+    while let Some(definition) = pending.pop() {
         for token in get_tokens(module, definition.span) {
             let text = get_text(token, sources);
             hasher.update(text.as_bytes());
             hasher.update(b" ");
-            pending.extend(visited.insert(text).then_some(text));
+            let callee =
+                find_definition(text).filter(|it| is_in_scope(module, it, token.span.start));
+            pending.extend(callee.filter(|_| visited.insert(text)));
         }
     }
     hasher.finalize()

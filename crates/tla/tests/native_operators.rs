@@ -120,3 +120,14 @@ fn the_reduction_of_a_dyadic_rational_is_replaced_by_name() {
     let read_module = |name: &str| (name == "DyadicRationals").then(|| text.clone());
     assert_eq!(check_root(body, read_module), Ok(()));
 }
+
+#[test]
+#[ignore = "needs the corpus in FLEETCHECK_SHARED"]
+fn a_later_definition_with_the_name_of_a_local_does_not_prevent_a_replacement() {
+    let shared = PathBuf::from(std::env::var_os("FLEETCHECK_SHARED").unwrap());
+    let text = std::fs::read_to_string(shared.join("tla/tlaplus_CommunityModules/Bitwise.tla"));
+    let text = text.unwrap().replacen("\n====", "\nodd(k) == k\n====", 1);
+    let body = "EXTENDS Bitwise, Integers ASSUME shiftR(-8, odd(1)) = 2147483644";
+    let read_module = |name: &str| (name == "Bitwise").then(|| text.clone());
+    assert_eq!(check_root(body, read_module), Ok(()));
+}

@@ -7,7 +7,7 @@ was added after the backup always does.
 
 **Cause.** One settled answer disabled the check, which saw only the candidate's file. A poll by that node also overwrote the restored files of the others.
 
-**Fix.** Each answer says whether its file was replaced. A recovery then needs two thirds of the log's nodes without such a file, or more than a third of that file's nodes.
+**Fix.** Each answer says whether its file was replaced. A recovery then needs two thirds of the log's nodes with the later file, or more than a third of that file's nodes.
 A poll no longer changes such a file, unless it shows the log to be outdated.
 
 **Not fixed.** Disks that only an earlier release has used have no record of their file, because its files listed no removals. That is part of the known issue.

@@ -10,7 +10,7 @@ even if the restored nodes had started first.
 or that lost power during a removal. Both must resume.
 
 **Fix.** A node records in its log's database which removals its cluster file has listed. If the file lacks one of them later, somebody has replaced it. Unless two thirds
-of the log's nodes answer [without such a file](fixlog4-one-old-disk-defeats-reverted-file-guard.md), a recovery then needs more than a third of the file's nodes. On real processes, both runs survive with three and with four remaining nodes,
+of the log's nodes answer [with the later file](fixlog4-one-old-disk-defeats-reverted-file-guard.md), a recovery then needs more than a third of the file's nodes. On real processes, both runs survive with three and with four remaining nodes,
 whichever side starts first.
 
 **Test.** `log_recovery::an_old_disk_with_the_restored_cluster_file_does_not_repeat_undone_removals`, which failed before, and

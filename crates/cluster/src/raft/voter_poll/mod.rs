@@ -466,12 +466,13 @@ impl VoterPoll {
     }
 
     /// Whether the answers may be the old third of a restored cluster file, whose other nodes the log has
-    /// removed and cannot poll. Two thirds of the log's nodes without such a file outweigh that.
+    /// removed and cannot poll. Two thirds of the log's nodes with the later file outweigh that.
     fn has_reverted_files(&self) -> bool {
         let answer_count = self.positions.len();
         let is_reverted = |node: &Position| answer_count <= node.reverted_member_count / 3;
-        let reverted_count = self.count(&self.nodes, is_reverted);
-        reverted_count > 0 && 3 * (answer_count - reverted_count) < 2 * self.nodes.len()
+        let has_later_file = |node: &Position| node.generations.settled.includes(&self.generation);
+        self.positions.values().any(is_reverted)
+            && 3 * self.count(&self.nodes, has_later_file) < 2 * self.nodes.len()
     }
 
     /// Whether a node whose log only lags has settled the candidate's generation. Its cluster file then

@@ -463,3 +463,19 @@ fn known_issue_a_moved_cluster_recovers_with_an_earlier_cluster_file() {
         "the cluster waits for the current file"
     );
 }
+
+/// A restore has undone the removal of 6 of 9 nodes, and the other 3 have the restored cluster file.
+#[test]
+fn empty_disks_do_not_outweigh_the_restored_cluster_file_of_an_old_disk() {
+    let generation = Generation::default().create_successor(3, RestoreId::default());
+    let mut positions = vec![create_position(false, None); 3];
+    positions[0] = create_position(false, Some(9));
+    positions[0].generations.stored = generation.clone();
+    positions[0].reverted_member_count = 9;
+    let poll = VoterPoll {
+        generation,
+        listed_node_count: 9,
+        ..create_poll(3, 3, &positions)
+    };
+    assert_eq!(poll.decide(), Decision::Wait(WaitCause::RevertedFile));
+}

@@ -23,6 +23,29 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const PROBES_PER_INTERVAL: usize = 3;
 /// A leader that other nodes name, and that does not answer for this long, is asked to hand over.
 const UNREACHABLE_LEADER_TIMEOUT: Duration = Duration::from_secs(8);
+/// If no node has answered a large ping within this time, the fault is that of the client's own link.
+const FIRST_PONG_TIMEOUT: Duration = Duration::from_secs(4);
+/// It covers a handover. After it, a leader that answers only small requests is accepted again.
+const MAX_PING_TIME: Duration = Duration::from_secs(20);
+
+/// The time after a timeout in which a node counts as silent unless it answers a large ping.
+#[derive(Default)]
+struct PingPhase {
+    started_at: Option<Instant>,
+    has_pong: bool,
+}
+
+impl PingPhase {
+    /// The first call starts the phase.
+    fn is_active(&mut self) -> bool {
+        let duration = if self.has_pong {
+            MAX_PING_TIME
+        } else {
+            FIRST_PONG_TIMEOUT
+        };
+        self.started_at.get_or_insert_with(Instant::now).elapsed() < duration
+    }
+}
 
 struct Connection {
     reader: FrameReader,
@@ -47,8 +70,8 @@ pub struct Session {
     leader: Option<Connection>,
     /// The last leader that a node has named, and since when it has not answered. It outlasts a request.
     silent_leader: Option<(String, Instant)>,
-    /// The last request that was sent got neither a response nor an error in time. It outlasts a request.
-    has_timed_out: bool,
+    /// It exists if the last request that was sent got neither a response nor an error in time.
+    ping_phase: Option<PingPhase>,
     /// The most informative cause of the current request's failure.
     pub detail: Option<String>,
     /// A leader may have received a request that has had no answer since.
@@ -65,7 +88,7 @@ impl Session {
             removed_nodes: BTreeSet::new(),
             leader: None,
             silent_leader: None,
-            has_timed_out: false,
+            ping_phase: None,
             detail: None,
             has_unanswered_request: false,
             transfers: TransferMonitor::default(),
@@ -136,9 +159,9 @@ impl Session {
             let response =
                 (self.transfers).run_with_timeout(wait + attempt_timeout, leader.call(request));
             // The caller's own timeout may drop this future.
-            self.has_timed_out = true;
+            self.ping_phase = Some(PingPhase::default());
             let response = response.await;
-            self.has_timed_out = response.is_none();
+            self.ping_phase.take_if(|_| response.is_some());
             match response {
                 Some(Ok(Response::Refused(message))) => return Err(ClientError::Refused(message)),
                 Some(Ok(Response::Overloaded(message))) => {
@@ -181,26 +204,24 @@ impl Session {
     }
 
     /// Asks a growing number of nodes at once, so that dead and paused ones cost little time.
-    ///
-    /// After a timeout, a node counts as silent unless it also exchanges large packets.
     async fn find_leader(&mut self) -> Connection {
         self.load_nodes();
-        let has_timed_out = self.has_timed_out;
+        let ping_phase = &mut self.ping_phase;
         let (network, config, transfers) = (&self.network, &self.config, &self.transfers);
-        let probe = async |address: String, unreachable_leader| {
+        let probe = async |address: String, unreachable_leader, sends_large_ping: bool| {
             let probe = timeout(
-                LOCATE_WAIT + ATTEMPT_TIMEOUT,
+                LOCATE_WAIT + ATTEMPT_TIMEOUT * (1 + u32::from(sends_large_ping)),
                 probe_node(
                     network,
                     &address,
                     config,
                     transfers,
                     unreachable_leader,
-                    has_timed_out,
+                    sends_large_ping,
                 ),
             );
             let result = probe.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
-            (address, result)
+            (address, result, sends_large_ping)
         };
         let mut candidates = self.addresses.iter().cycle();
         let mut in_flight = HashSet::new();
@@ -211,10 +232,13 @@ impl Session {
         let (connection, generation, removed_nodes) = loop {
             let addresses: Vec<String> = tokio::select! {
                 _ = ticks.tick() => (&mut candidates).take(PROBES_PER_INTERVAL).cloned().collect(),
-                Some((address, result)) = probes.next() => {
+                Some((address, result, has_pinged)) = probes.next() => {
                     in_flight.remove(&address);
                     if Result::is_ok(&result) {
                         silent_leader.take_if(|(leader, _)| *leader == address);
+                        if let Some(phase) = ping_phase {
+                            phase.has_pong |= has_pinged;
+                        }
                     }
                     match result {
                         Ok((connection, Response::IsLeader { generation, removed_nodes })) => {
@@ -247,9 +271,14 @@ impl Session {
                 candidates = self.addresses.iter().cycle();
             }
             is_reporting = unreachable_leader.is_some();
+            let sends_large_ping = ping_phase.as_mut().is_some_and(PingPhase::is_active);
             for address in addresses {
                 if in_flight.insert(address.clone()) {
-                    probes.push(probe(address, unreachable_leader.cloned()));
+                    probes.push(probe(
+                        address,
+                        unreachable_leader.cloned(),
+                        sends_large_ping,
+                    ));
                 }
             }
         };

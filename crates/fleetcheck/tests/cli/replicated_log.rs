@@ -345,7 +345,8 @@ fn check_leader_with_wrong_mtu(
     use_cluster: impl FnOnce(&TestCluster),
 ) {
     let sandbox = Sandbox::new(format!("-- {}\n{COUNTER}", "comment ".repeat(1000)));
-    let worker_count = 2 * faulty_count - 1;
+    // Two faulty nodes must be at most a third.
+    let worker_count = if faulty_count == 2 { 3 } else { 1 };
     let mut cluster = TestCluster::start(&sandbox, worker_count);
     cluster.run_command("check model.m", 0);
     let node_count = cluster.nodes.len();
@@ -393,5 +394,19 @@ fn requests_with_short_timeouts_replace_a_leader_that_receives_no_large_request(
 fn a_leader_does_not_hand_over_to_a_node_that_receives_no_large_request() {
     check_leader_with_wrong_mtu(Direction::ToNode, 2, |cluster| {
         cluster.run_command("submit model.m --timeout 90s", 0);
+    });
+}
+
+/// Every node has the fault, so it looks like one of the client's own link.
+#[test]
+fn a_client_that_sends_no_large_packets_still_completes_small_requests_after_a_timeout() {
+    check_leader_with_wrong_mtu(Direction::ToNode, 4, |cluster| {
+        let mut client = cluster.create_client();
+        client.get_status().unwrap();
+        client.set_timeout(Duration::from_secs(2));
+        let submission = Submission::new(RunSpec::new("model.m", " ".repeat(8000) + COUNTER));
+        assert!(client.submit_run(&submission).is_err());
+        client.set_timeout(Duration::from_secs(40));
+        assert_eq!(client.list_runs(9).unwrap().len(), 1);
     });
 }

@@ -208,6 +208,34 @@ fn exported_terminal_may_have_unnamed_types_beside_a_writing_call() {
     sandbox.check_model("--deadlock stuck", 0);
 }
 
+/// Asserts that the export has no deadlock, with a `terminal` that runs `statements` and then holds.
+fn assert_exported_terminal_holds(locals: &str, statements: &str) {
+    let sandbox = Sandbox::new(format!(
+        "type Phase: enum {{ Idle, Done }}; var x: 0..1;
+        function take(var n: 0..1): 0..1; begin n := 1; return 1; end;
+        function is_done(): boolean; var n: 0..1; {locals} begin n := 0; {statements}; return true; end;
+        startstate begin x := 0; end; terminal is_done();"
+    ));
+    sandbox.check_model("--deadlock stuck", 0);
+    sandbox.write_file("model.m", sandbox.run_command("export model.m", 0).stdout);
+    sandbox.check_model("--deadlock stuck", 0);
+}
+
+#[test]
+fn exported_terminal_reads_an_operand_before_a_later_write() {
+    let locals = "phases: array [0..1] of Phase;";
+    assert_exported_terminal_holds(locals, "phases[0] := Done; phases[take(n)] := phases[n]");
+    let locals = format!("{locals} Phase: boolean;");
+    assert_exported_terminal_holds(&locals, "phases[0] := Done; phases[take(n)] := phases[0]");
+}
+
+/// Known issue: no range holds every integer, so the variable for the operand overflows.
+#[test]
+#[should_panic(expected = "outside the range")]
+fn known_issue_exported_terminal_may_have_a_large_operand_before_a_write() {
+    assert_exported_terminal_holds("", "assert x + 4611686018427387904 > take(n)");
+}
+
 #[test]
 fn exported_rule_without_a_guard_has_begin() {
     let sandbox = Sandbox::new(

@@ -222,9 +222,15 @@ impl Exporter<'_> {
         text + &"end; ".repeat(operands.len())
     }
 
-    /// As [`Self::store_value`], but only tests an `operand` whose type may have no usable name.
+    /// As [`Self::store_value`], but only tests an `operand` whose type has no name, or one that a
+    /// variable may hide.
     fn store_operand(&mut self, operand: &Expression) -> String {
-        match operand.type_id == TypeId::BOOLEAN || self.model.types.is_integer(operand.type_id) {
+        let may_be_hidden = |word: &str| {
+            (self.model.types.0.iter()).any(|it| it.name.as_deref() == Some(word))
+                && self.model.variables.iter().any(|it| it.name == word)
+        };
+        let type_text = self.format_type(operand.type_id);
+        match type_text.is_some_and(|text| !text.split([' ', ';', '[', ']']).any(may_be_hidden)) {
             true => self.store_value(operand),
             false => {
                 self.extract_writes(operand) + &self.format_exit(self.format_success_test(operand))

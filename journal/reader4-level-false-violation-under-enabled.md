@@ -9,3 +9,5 @@
 - **Cost:** In such a specification, the result of an `ENABLED` is cached per level.
 - **Regression:** An independent, model-run test of the fix (case `lasttla4-unevaluated-enabled-in-init-refused`) found that the increment counted as a use of the
   level in `Init`. It now has an empty span, which that check skips. `actions.txt` has the case.
+- **Remainder:** The same test found it in the `ENABLED` of `WF` and `SF`, which walks evaluate (case `lasttla4-level-false-violation-under-fairness`). That now gets
+  the increment too (`tla_tools::a_fair_action_may_test_another_action_beside_a_level_constraint`).

@@ -17,3 +17,5 @@
   checksum took for the `LET` name of `shiftR`. It now follows only the definitions in scope
   (`a_later_definition_with_the_name_of_a_local_does_not_prevent_a_replacement`). That test also showed that a recognized operator ignores an
   override of a definition that it uses, and an edit of another module. TLC with the community modules does the same, so `docs/tla.md` states it.
+- **Open:** That is a known issue (`known_issue_a_built_in_operator_follows_an_edit_of_a_definition_that_it_uses`). Not attempted: the replacement is decided before
+  names are resolved, so an override of another definition with the same name would disable the operator too.

@@ -227,29 +227,34 @@ fn create_increment(variable: VariableId, span: Span) -> Expr {
     )
 }
 
-/// Makes each `ENABLED` assign the variable of [`declare_level`] first. Its operand may use an action of the
+/// If `node` is an `ENABLED`, makes it assign the level `variable` first. Its operand may use an action of the
 /// next-state action as a condition, which reads that variable after [`assign_level_variable`].
+pub(crate) fn add_level_increment(node: &mut Expr, variable: VariableId) {
+    let ExprKind::Builtin(Builtin::Enabled, operands) = &mut node.kind else {
+        return;
+    };
+    // `ENABLED <<A>>_v` must keep its form.
+    let action = match &mut operands[0] {
+        Expr {
+            kind: ExprKind::Builtin(Builtin::ActionAndChange, parts),
+            ..
+        } => &mut parts[0],
+        operand => operand,
+    };
+    // The empty span distinguishes the increment from a `TLCGet("level")` in the source.
+    let span = Span {
+        end: action.span.start,
+        ..action.span
+    };
+    let conjuncts = vec![create_increment(variable, span), action.clone()];
+    action.kind = ExprKind::Builtin(Builtin::And, conjuncts);
+}
+
+/// Applies [`add_level_increment`] to each `ENABLED` of the definitions.
 pub(crate) fn assign_level_under_enabled(specification: &mut Specification) {
     fn visit(node: &mut Expr, variable: VariableId) {
         grow_stack(|| node.visit_children_mut(|child| visit(child, variable)));
-        let ExprKind::Builtin(Builtin::Enabled, operands) = &mut node.kind else {
-            return;
-        };
-        // `ENABLED <<A>>_v` must keep its form.
-        let action = match &mut operands[0] {
-            Expr {
-                kind: ExprKind::Builtin(Builtin::ActionAndChange, parts),
-                ..
-            } => &mut parts[0],
-            operand => operand,
-        };
-        // The empty span distinguishes the increment from a `TLCGet("level")` in the source.
-        let span = Span {
-            end: action.span.start,
-            ..action.span
-        };
-        let conjuncts = vec![create_increment(variable, span), action.clone()];
-        action.kind = ExprKind::Builtin(Builtin::And, conjuncts);
+        add_level_increment(node, variable);
     }
     let variable = specification.variables.len() - 1;
     (specification.definitions.iter_mut()).for_each(|it| visit(&mut it.body, variable));

@@ -5,6 +5,7 @@ use itertools::Itertools;
 use crate::levels::assign_level;
 use crate::limits::{EXPANSION_LIMIT, NESTING_LIMIT, grow_stack};
 use crate::rewrite::{push_let_inward, substitute_locals};
+use crate::search_values::{LEVEL_VARIABLE, add_level_increment};
 use crate::{
     Behavior, Binder, Builtin, Diagnostic, Expr, ExprKind, Fairness, Interpreter, Level, Pattern,
     Result, Span, Specification, Temporal, Value,
@@ -36,14 +37,21 @@ pub(crate) struct Decomposer<'a> {
 }
 
 /// Returns `<<A>>_v` and `ENABLED <<A>>_v` for the operands of `WF_v(A)` or `SF_v(A)`.
-fn split_fairness(operands: &[Expr], span: Span) -> (Expr, Expr) {
+fn split_fairness(specification: &Specification, operands: &[Expr], span: Span) -> (Expr, Expr) {
     let (action_operands, instance) = operands.split_at(2);
     let create = |builtin, operands| Expr::new(ExprKind::Builtin(builtin, operands), span);
     let change = create(Builtin::ActionAndChange, action_operands.to_vec());
-    let enabled = create(
+    let mut enabled = create(
         Builtin::Enabled,
         [std::slice::from_ref(&change), instance].concat(),
     );
+    if let Some(variable) = specification
+        .variables
+        .iter()
+        .position(|it| it == LEVEL_VARIABLE)
+    {
+        add_level_increment(&mut enabled, variable);
+    }
     (change, enabled)
 }
 
@@ -269,7 +277,7 @@ impl<'a> Decomposer<'a> {
         };
         let recur = |formula: Temporal| Always(Eventually(formula.into()).into());
         if let Builtin::WeakFairness | Builtin::StrongFairness = builtin {
-            let (change, enabled) = split_fairness(&operands, formula.span);
+            let (change, enabled) = split_fairness(self.specification, &operands, formula.span);
             let enabled = State(enabled);
             let is_disabled = match builtin {
                 Builtin::WeakFairness => recur(Not(enabled.into())),
@@ -324,7 +332,7 @@ impl<'a> Decomposer<'a> {
             }
             _ => (specification.get_source_line(operands[0].span), Vec::new()),
         };
-        let (action, enabled) = split_fairness(operands, span);
+        let (action, enabled) = split_fairness(specification, operands, span);
         Fairness {
             name: match arguments.len() {
                 0 => action_name.clone(),

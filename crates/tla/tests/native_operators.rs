@@ -131,3 +131,23 @@ fn a_later_definition_with_the_name_of_a_local_does_not_prevent_a_replacement() 
     let read_module = |name: &str| (name == "Bitwise").then(|| text.clone());
     assert_eq!(check_root(body, read_module), Ok(()));
 }
+
+#[test]
+#[ignore = "needs the corpus in FLEETCHECK_SHARED"]
+#[should_panic(expected = "the edit has no effect")]
+fn known_issue_a_built_in_operator_follows_an_edit_of_a_definition_that_it_uses() {
+    let shared = PathBuf::from(std::env::var_os("FLEETCHECK_SHARED").unwrap());
+    let folds = "MapThenFoldSet(op(_, _), base, f(_), choose(_), S) == 99";
+    let read_module = |name: &str| match name {
+        "Folds" => Some(format_module(name, folds)),
+        _ => {
+            std::fs::read_to_string(shared.join(format!("tla/tlaplus_CommunityModules/{name}.tla")))
+                .ok()
+        }
+    };
+    let body = "EXTENDS Integers, FiniteSetsExt ASSUME FoldSet(+, 0, {1, 2}) = 99";
+    if let Err(error) = check_root(body, read_module) {
+        assert!(error.contains("this assumption is false"), "{error}");
+        panic!("the edit has no effect");
+    }
+}

@@ -88,6 +88,25 @@ HasLevel == TLCGet("level") = 1 + IF x > y THEN x ELSE y
 }
 
 #[test]
+fn a_fair_action_may_test_another_action_beside_a_level_constraint() {
+    let sandbox = Sandbox::new("");
+    let body = r#"VARIABLES x, y
+Increase == x < 3 /\ x' = x + 1 /\ y' = y
+Toggle == y' = 1 - y /\ x' = x
+Fair == x < 3 /\ x' = x + 1 /\ y' = y /\ ~Toggle
+Safe == x = 0 /\ y = 0 /\ [][Increase \/ Toggle]_<<x, y>>
+Spec == Safe /\ WF_<<x, y>>(Fair)
+Property == <>(x = 3) /\ SF_<<x, y>>(Fair)
+Bound == TLCGet("level") < 20"#;
+    sandbox.write_module("Fairness", body);
+    sandbox.write_file(
+        "Fairness.cfg",
+        "SPECIFICATION Spec CONSTRAINT Bound PROPERTY Property",
+    );
+    sandbox.run_command("simulate Fairness.tla --threads 1 --walks 1000", 3);
+}
+
+#[test]
 fn level_is_that_of_a_shortest_path() {
     let result = check_json(
         "CONSTRAINT IsShallow INVARIANT HasLevel",

@@ -7,3 +7,4 @@
 - **Limit:** If the first reporter is the leader, the run is repeated without it, even if it is the only large worker.
 - **Test:** `a_run_is_repeated_without_the_smallest_workers_although_the_largest_reports_first` in `crates/protocol/tests/scheduler.rs`.
 - **Cost:** On unequal workers, a run that exhausts a large one also takes those further attempts.
+- **Open:** `known_issue_a_run_is_repeated_on_a_leader_that_is_the_only_large_worker` shows what remains.

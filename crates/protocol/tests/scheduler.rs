@@ -455,6 +455,28 @@ fn a_run_that_exhausts_the_leader_is_repeated_on_the_other_workers() {
 }
 
 #[test]
+#[should_panic(expected = "the run has ended")]
+fn known_issue_a_run_is_repeated_on_a_leader_that_is_the_only_large_worker() {
+    let mut harness = Harness::with_memory_limits(3, &[1000, 60, 60]);
+    harness.scheduler.set_leader_node(0);
+    harness.exhaust_member(1, 0);
+    harness.exhaust_member(1, 1);
+    assert!(!harness.ended_runs.contains(&1), "the run has ended");
+    harness.assert_members(1, &[0]);
+}
+
+#[test]
+#[should_panic(expected = "the run still waits")]
+fn known_issue_a_waiting_run_is_repeated_once_disk_space_is_freed() {
+    let mut harness = Harness::with_memory_limits(2, &[128]);
+    harness.exhaust_member(1, 0);
+    harness.assert_members(1, &[]);
+    harness.send_message(0, WorkerMessage::FreeDiskSpace(1 << 40));
+    harness.advance_seconds(60);
+    assert!(!harness.epochs[&1].1.is_empty(), "the run still waits");
+}
+
+#[test]
 fn repeated_runs_beside_a_long_run_do_not_preempt_each_other() {
     let mut harness = Harness::new(2, 2, 1);
     harness.advance_seconds(200);

@@ -6,4 +6,4 @@
 - **Fix:** The threads of the search end once the graph is loaded, and those of the check release their memory before a task if the process needs it.
   With 4 threads, the peak was 53 to 54 MB instead of over 64 MB. Either change alone left 55 to 64 MB.
 - **Test:** `resource_limits::the_threads_of_a_search_leave_their_memory_to_its_liveness_check`. Without the fix, its model failed in 6 of 6 runs.
-- **Cost:** One atomic load per task. A later round of the search starts its threads again.
+- **Cost:** One atomic load per task. A later round of the search starts its threads again. [Performance](../docs/performance.md) has the time of a flat liveness check with all fixes.

@@ -14,3 +14,4 @@ caught up. If it was the only voter, the two other members exited as removed.
 **Cost.** None. Without a change of the nodes after the restore, the generations do not conflict, and an old disk [still refuses them](old-disks-repeat-undone-removals.md).
 Its files then equal those of a node that has been given an earlier cluster file, which must refuse a removed credential.
 Test: `log_recovery::known_issue_an_old_disk_with_the_restored_cluster_file_accepts_its_members`.
+- **Also seen:** In a later independent, model-run test, one old disk of five voters made the other four exit as removed, when one of them started 25 s before the rest.

@@ -401,3 +401,27 @@ fn known_issue_a_walk_beside_an_expensive_guard_of_its_own_action_is_confirmed_q
     let output = check_with_expensive_guard(&disjuncts.join(r" \/ "), "5s");
     assert_ne!(output.exit_code, 3, "the check has no verdict");
 }
+
+#[test]
+#[should_panic(expected = "the check is refused")]
+fn known_issue_liveness_is_checked_beside_a_level_constraint() {
+    let sandbox = Sandbox::new("");
+    let text = r#"---- MODULE Level ----
+EXTENDS Naturals, TLC
+VARIABLE x
+Spec == x = 0 /\ [][x' = (x + 1) % 3]_x /\ WF_x(x' = (x + 1) % 3)
+Bound == TLCGet("level") < 20
+Live == <>(x = 2)
+===="#;
+    sandbox.write_file("Level.tla", text);
+    sandbox.write_file(
+        "Level.cfg",
+        "SPECIFICATION Spec CONSTRAINT Bound PROPERTY Live",
+    );
+    let output = Output::from(sandbox.create_command("check Level.tla").output().unwrap());
+    assert!(
+        !output.stderr.contains("remove the VIEW"),
+        "the check is refused"
+    );
+    assert_eq!(output.exit_code, 0, "{output:?}");
+}

@@ -297,3 +297,20 @@ fn exported_ruleset_has_no_interval() {
     let exported = Sandbox::new(model).run_command("export model.m", 0).stdout;
     assert!(!exported.contains("ruleset i :="), "interval");
 }
+
+#[test]
+#[should_panic(expected = "the export has another verdict")]
+fn known_issue_exported_terminal_may_hide_the_type_of_an_operand() {
+    let sandbox = Sandbox::new(
+        "type N: 0..3; E: enum { A, B }; var x: N;
+        function take(var n: N): N; begin n := n + 1; return n; end;
+        function f(): boolean; var n: N; w: array [N] of E; type E: 0..1;
+        begin n := 0; w[0] := B; w[take(n)] := w[0]; return true; end;
+        startstate x := 0; end; rule x < 2 ==> x := x + 1; end; terminal f();",
+    );
+    sandbox.check_model("", 0);
+    sandbox.write_file("model.m", sandbox.run_command("export model.m", 0).stdout);
+    let mut command = sandbox.create_command("check model.m --deadlock off");
+    let exit_code = command.output().unwrap().status.code();
+    assert_eq!(exit_code, Some(0), "the export has another verdict");
+}

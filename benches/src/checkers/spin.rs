@@ -1,4 +1,4 @@
-//! Spin on a case's Promela twin, with exact storage. `journal/benchmark.md` compares its modes.
+//! Spin on a case's Promela twin, with exact storage. `journal/design/benchmark.md` compares its modes.
 
 use std::time::Duration;
 

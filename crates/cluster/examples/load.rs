@@ -1,5 +1,5 @@
 //! Submits a seeded mix of runs whose sizes follow a Zipf law, checks every answer, and prints one
-//! JSON object of timings. See `journal/concurrent-runs.md`.
+//! JSON object of timings. See `journal/design/concurrent-runs.md`.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};

@@ -46,7 +46,7 @@ pub enum VoterPolicy {
     All,
     /// The coordinators only. Commits and elections are faster, but the loss of a majority of the
     /// coordinators stops the cluster, so this is not the default. Use it where the coordinators
-    /// are much more reliable than the workers. See `journal/wide-voter-set.md`.
+    /// are much more reliable than the workers. See `journal/design/wide-voter-set.md`.
     Coordinators,
 }
 

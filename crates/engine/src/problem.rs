@@ -122,21 +122,21 @@ impl Problem {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Tuning {
-    /// Forces a state space. By default the search selects one; see `journal/planner.md`.
+    /// Forces a state space. By default the search selects one; see `journal/design/planner.md`.
     pub space: Option<Space>,
     /// Whether idle members take expansion work from busy ones. `None` decides per level from
     /// the measured cost of a state.
     pub stealing: Option<bool>,
     /// Send batches uncompressed. That saves a few percent of the processor time on loopback and
     /// multiplies the traffic, so it suits only a network faster than LZ4. See
-    /// `journal/locality.md`.
+    /// `journal/design/locality.md`.
     pub uncompressed_batches: bool,
     /// Do not log sent batches on disk. That saves one write of each batch, but every recovery
     /// then re-expands all surviving states, so it suits only very slow disks. See
-    /// `journal/recovery.md`.
+    /// `journal/design/recovery.md`.
     pub no_sender_log: bool,
     /// Never size shards, batches or samples by measured speeds. A simulation needs this to be
-    /// deterministic. See `journal/balancing.md`.
+    /// deterministic. See `journal/design/balancing.md`.
     pub ignore_speeds: bool,
     /// Milliseconds between checkpoints; 10,000 by default. With 0, every level is saved before
     /// the next begins.

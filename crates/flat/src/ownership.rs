@@ -1,4 +1,4 @@
-//! Chooses the bits of a state whose hash selects its owner. See `journal/flat-scale-out.md`.
+//! Chooses the bits of a state whose hash selects its owner. See `journal/design/flat-scale-out.md`.
 //!
 //! A good *key* is rarely changed by a step, so that most successors stay on their member, and has
 //! enough values within a level to load all members evenly.

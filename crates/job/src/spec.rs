@@ -128,7 +128,7 @@ pub enum PartialOrderReduction {
     EdgeLean,
     /// Stores far fewer states of processes that mostly take private steps; turn it on for those.
     /// It is off by default because a state costs many times as much, and it excludes symmetry.
-    /// See `journal/stubborn-sets.md`.
+    /// See `journal/design/stubborn-sets.md`.
     Stubborn,
 }
 

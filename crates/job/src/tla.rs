@@ -14,7 +14,7 @@ use fleetcheck_tla_model::{
     LoweredSpecification, LoweringOptions, SurveyCache, is_print_sampled, lower_specification,
 };
 
-/// See [`LoweringOptions::warmup_row_count`], and `journal/transition-tables.md` for the measurements.
+/// See [`LoweringOptions::warmup_row_count`], and `journal/design/transition-tables.md` for the measurements.
 const WARMUP_ROW_COUNT: u64 = 1 << 14;
 
 pub(crate) struct TlaSource {

@@ -31,7 +31,7 @@ pub struct Neighbor {
 impl Grid {
     /// Returns a grid of at most `dimensions` dimensions; `None` selects by `member_count`.
     pub fn new(member_count: u32, dimensions: Option<u8>) -> Self {
-        // More dimensions mean fewer messages and more forwarded bytes; see `journal/exchange.md`.
+        // More dimensions mean fewer messages and more forwarded bytes; see `journal/design/exchange.md`.
         let default_dimensions = match member_count {
             ..=32 => 1,
             33..=800 => 2,

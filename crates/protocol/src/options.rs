@@ -15,7 +15,7 @@ pub struct ClusterOptions {
     /// Each step doubles the run's share of the workers. At most [`Self::MAX_PRIORITY`] from 0.
     pub priority: i8,
     /// Never evict a member for its speed. That keeps the memory of a slow member in the run, but
-    /// every round waits for it, so it is off by default. See `journal/failure-detection.md`.
+    /// every round waits for it, so it is off by default. See `journal/design/failure-detection.md`.
     pub keeps_slow_workers: bool,
 }
 

@@ -40,7 +40,7 @@ impl WalkOptions {
 }
 
 /// The first two are baselines for measurements: they miss defects that need a long run of
-/// unlikely steps. See `journal/simulation.md`.
+/// unlikely steps. See `journal/design/simulation.md`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum WalkStrategy {

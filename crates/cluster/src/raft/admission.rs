@@ -10,7 +10,7 @@
 //! - Without a leader, a candidate polls so many nodes that one of them must hold every committed
 //!   entry, and finds its own log to be the longest. See the `poll` module.
 //!
-//! `journal/restarted-members.md` has the argument.
+//! `journal/design/restarted-members.md` has the argument.
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;

@@ -6,7 +6,7 @@
 //! and nobody follows it. Nodes whose generations conflict ignore each other,
 //! because nothing shows which of them is current.
 //!
-//! `journal/restarted-members.md` has the argument.
+//! `journal/design/restarted-members.md` has the argument.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Once};

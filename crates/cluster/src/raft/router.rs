@@ -3,7 +3,7 @@
 //! Raft sends nearly the same request to every member. In a large cluster, equal requests for one
 //! group of members travel as one frame to a relay in that group, which forwards them and returns
 //! the replies together. A relay only carries messages, so it adds nothing to what Raft trusts.
-//! See `journal/wide-voter-set.md`.
+//! See `journal/design/wide-voter-set.md`.
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -17,7 +17,7 @@ const MAX_EXCESS_PERCENTAGE: u64 = 12;
 const MEMORY_DIVISOR: u64 = 8;
 /// Speed raises a member's share by at most this. Together with `MAX_EXCESS_PERCENTAGE`, the
 /// fullest member then stays within 1.25 times its share by capacity. A larger bonus turned the fast
-/// members into stragglers; see `journal/flat-scale-out.md`.
+/// members into stragglers; see `journal/design/flat-scale-out.md`.
 const MAX_SPEED_BONUS: f64 = 1.1;
 /// The members' speeds are known once the average one has explored for this long.
 const MIN_TIMED_MICROS: u64 = 60_000;
@@ -36,7 +36,7 @@ const URGENT_RESIZING_GAIN: f64 = 0.3;
 /// Cores differ in cost so much that fewer than these per member say nothing about its speed.
 const MIN_TIMED_CORE_COUNT: u64 = 10_000;
 /// Stealing must save a victim this share of an expansion. With less it stays the straggler, while the
-/// thieves add work; see `journal/flat-scale-out.md`.
+/// thieves add work; see `journal/design/flat-scale-out.md`.
 const MIN_STEALING_GAIN: f64 = 0.35;
 const MIN_STEALING_GAIN_MICROS: u64 = 20_000;
 /// In a shorter level, the round trips of the thieves take longer than the work.

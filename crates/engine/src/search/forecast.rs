@@ -1,4 +1,4 @@
-//! Estimates the entries that a search has yet to expand. See `journal/forecast.md`.
+//! Estimates the entries that a search has yet to expand. See `journal/design/forecast.md`.
 //!
 //! The sizes of the levels tend to follow a bell curve, so this fits a parabola to the logarithms
 //! of the most recent ones and sums its continuation.

@@ -1,5 +1,5 @@
 //! Decides between the flat space and sets, and when to plan. It is a pure function of what the run
-//! has observed, and chooses only speed. See `journal/planner.md`.
+//! has observed, and chooses only speed. See `journal/design/planner.md`.
 //!
 //! States are orbits, and rates are states per second.
 

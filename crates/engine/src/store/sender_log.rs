@@ -4,7 +4,7 @@
 //! of the log *covers* the hash ranges that the sender owned then: it holds all their successors
 //! outside those ranges, or the chunk from which a thief generated them. Such a chunk is a batch to the
 //! sender itself. Whatever is not covered or not readable is re-expanded, so the log is
-//! never needed. `journal/recovery.md` has its cost and gain.
+//! never needed. `journal/design/recovery.md` has its cost and gain.
 
 use std::collections::BTreeMap;
 use std::io;

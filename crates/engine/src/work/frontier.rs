@@ -2,7 +2,7 @@
 //!
 //! The history of a level is in the order of its shards, so a task of it has unrelated states, and every
 //! thread of a memoizing model would evaluate everything. A thread's *frontier* is a second copy of its new
-//! entries. The frontiers replace the history only if they hold the whole level. See `journal/thread-scaling.md`.
+//! entries. The frontiers replace the history only if they hold the whole level. See `journal/design/thread-scaling.md`.
 
 use std::collections::VecDeque;
 

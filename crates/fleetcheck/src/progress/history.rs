@@ -8,7 +8,7 @@ use fleetcheck_engine::Progress;
 const MAX_SAMPLE_COUNT: usize = 512;
 /// The rate covers at least this much of the recent past, if the search has run for so long.
 const RATE_WINDOW: Duration = Duration::from_secs(10);
-/// The range around the estimated time. See `journal/forecast.md`.
+/// The range around the estimated time. See `journal/design/forecast.md`.
 const ESTIMATE_FACTORS: [f64; 2] = [0.5, 2.0];
 
 #[derive(Clone, Copy, Debug)]

@@ -13,12 +13,15 @@ fn get_repository_root() -> PathBuf {
 }
 
 fn list_documents() -> Vec<PathBuf> {
-    let directories = ["", "docs", "examples/outbox-service", "journal"]
-        .map(|name| get_repository_root().join(name));
-    (directories.iter())
-        .flat_map(|directory| directory.read_dir().unwrap())
-        .map(|entry| entry.unwrap().path())
-        .filter(|path| path.extension().is_some_and(|extension| extension == "md"))
+    let patterns = [
+        "*.md",
+        "docs/*.md",
+        "examples/outbox-service/*.md",
+        "journal/**/*.md",
+    ];
+    (patterns.iter())
+        .flat_map(|pattern| glob::glob(&format!("../../{pattern}")).unwrap())
+        .map(Result::unwrap)
         .collect()
 }
 
@@ -66,6 +69,8 @@ fn is_repository_path(code: &str) -> bool {
 fn links_and_repository_paths_exist() {
     let mut broken = Vec::new();
     for document in list_documents() {
+        // A note of the journal names the source files of its time.
+        let is_current = !document.starts_with("../../journal");
         for event in parse_document(&document) {
             match event {
                 Event::Start(Tag::Link { dest_url, .. })
@@ -74,7 +79,8 @@ fn links_and_repository_paths_exist() {
                     broken.push(format!("{}: {dest_url}", document.display()));
                 }
                 Event::Code(code)
-                    if is_repository_path(&code)
+                    if is_current
+                        && is_repository_path(&code)
                         && !get_repository_root().join(&*code).exists() =>
                 {
                     broken.push(format!("{}: {code}", document.display()));

@@ -1,4 +1,4 @@
-//! Gives large runs disjoint shares of the workers. See `journal/concurrent-runs.md`.
+//! Gives large runs disjoint shares of the workers. See `journal/design/concurrent-runs.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

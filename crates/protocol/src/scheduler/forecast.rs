@@ -1,5 +1,5 @@
 //! Weighs a change of a run's members against the time that the run has left.
-//! See `journal/failure-detection.md`.
+//! See `journal/design/failure-detection.md`.
 
 use std::time::Duration;
 

@@ -1,0 +1,99 @@
+# Journal
+
+`design/` has one note for each decision: the problem, the options with their numbers, and what failed.
+A note describes the code of its time, and says so where a later decision has replaced it.
+`bugs/` has one record for each defect, by component: [commands](bugs/commands), [engine](bugs/engine), [log](bugs/log),
+[Murphi](bugs/murphi), [scheduler](bugs/scheduler), [simulation](bugs/simulation), [tests](bugs/tests) and [TLA+](bugs/tla).
+
+The third fix to one mechanism starts with a review of its design note.
+
+## The search
+
+| Note | Decision |
+|---|---|
+| [Level-synchronous search](design/level-synchronous-search.md) | Rounds with barriers, and one state machine on every member |
+| [Exact storage](design/exact-storage.md) | States are stored without loss, never as fingerprints |
+| [State spaces](design/state-spaces.md) | One engine for whole states and for sets |
+| [Flat storage](design/flat-storage.md) | Keys of dictionary ids, in quotiented tables |
+| [Memory pool](design/memory-pool.md) | One pool for each process, and spilling on many threads |
+| [Liveness](design/liveness.md) | Fixpoints on a stored graph of cores |
+| [Code generation](design/code-generation.md) | Every node compiles Murphi with Cranelift |
+| [Forecast](design/forecast.md) | The rest of a search is estimated from the sizes of its levels |
+| [Simulation](design/simulation.md) | Random walks find the defects that lie beyond a breadth-first search |
+| [Locality](design/locality.md) | How the first engine chose its leaf; replaced by sets |
+
+## Sets
+
+| Note | Decision |
+|---|---|
+| [Sets of states](design/set-search.md) | Explicit cores over shared decision diagrams |
+| [Planner](design/planner.md) | Trial searches choose the order of the fields |
+| [Set keys](design/set-keys.md) | Fields that no cycle changes divide a search on sets |
+| [Space policy](design/space-policy.md) | One pure function chooses flat or sets, and the width |
+| [Learned relations](design/learned-relations.md) | TLA+ reaches sets through the decision trees of its evaluator |
+| [Two layouts](design/two-layouts.md) | An open layout for the flat search, and a closed one for sets |
+
+## Reductions
+
+| Note | Decision |
+|---|---|
+| [Symmetry](design/symmetry.md) | Scalarsets are checked for soundness, and canonical forms are exact |
+| [Stubborn sets](design/stubborn-sets.md) | A proviso that keeps counts deterministic; off by default |
+| [Edge-lean reduction](design/edge-lean.md) | Skips edges and keeps every state; only stored runs still name it |
+| [Representatives](design/representatives.md) | The least origin represents a class under `VIEW` or `SYMMETRY` |
+
+## Languages
+
+| Note | Decision |
+|---|---|
+| [Language](design/language.md) | Rumur's dialect of Murphi, so that another checker can confirm a count |
+| [Front-end interface](design/front-end-interface.md) | Schedules, replay and validation are written once for both languages |
+| [TLA+ front end](design/tla-front-end.md) | A parser, resolver and reference interpreter that follow TLC's recorded answers |
+| [TLA+ lowering](design/tla-lowering.md) | Layouts are inferred from samples, and evaluations are memoized |
+| [TLA+ evaluation](design/tla-evaluation.md) | Both evaluators share one definition of errors and laziness |
+| [Transition tables](design/transition-tables.md) | Tables over batches of rows answer before the decision trees |
+| [Flat TLA+ speed](design/flat-tla-speed.md) | Fewer lookups for each state on one thread |
+| [Thread scaling](design/thread-scaling.md) | A thread expands the states that it has generated |
+| [TLA+ start-up](design/tla-start-up.md) | What a small run may spend before its first state |
+| [Temporal formulas](design/temporal-formulas.md) | A negated formula becomes stages, and fairness becomes rules |
+| [Slow paths](design/slow-paths.md) | A result names the formula or variable that made it slow |
+
+## The cluster
+
+| Note | Decision |
+|---|---|
+| [Exchange](design/exchange.md) | One message for each link and round, routed on a grid |
+| [Flat scale-out](design/flat-scale-out.md) | Ownership keys and agreed parts keep the traffic small |
+| [Balancing](design/balancing.md) | Shards sized by speed, splits of hot shards, and a duplicate filter |
+| [Failure detection](design/failure-detection.md) | Any fault ends the epoch |
+| [Recovery](design/recovery.md) | Sender logs, with re-expansion as the fallback |
+| [Concurrent runs](design/concurrent-runs.md) | Large runs get disjoint shares of the workers, and small ones run beside them |
+
+## The log
+
+| Note | Decision |
+|---|---|
+| [Wide voter set](design/wide-voter-set.md) | Every node of a cluster file votes, through relays |
+| [Restarted members](design/restarted-members.md) | A restarted node does not vote until it is admitted |
+
+## Results and commands
+
+| Note | Decision |
+|---|---|
+| [Results](design/results.md) | One self-contained type for the log, the wire and scripts |
+| [Log validation](design/log-validation.md) | `validate` keeps the set of possible states, on the reference interpreter |
+| [Pages](design/pages.md) | The layout of the report, and where the live page keeps its history |
+| [Model library](design/model-library.md) | Small models beside a frozen outbox model |
+
+## Tests and measurements
+
+| Note | Subject |
+|---|---|
+| [Differential testing](design/differential-testing.md) | A chain of independent computations from Rumur to each reduction |
+| [Audit](design/audit.md) | A black-box history checker of the promises |
+| [Fuzzing](design/fuzzing.md) | Seeded mutations and libFuzzer share their checks |
+| [Review](design/review.md) | An independent reading of the code for wrong verdicts |
+| Caveats of the [clients](design/promises-clients.md), [engine](design/promises-engine.md), [languages](design/promises-languages.md), [log](design/promises-log.md) and [TLA+ evaluation](design/promises-tla-evaluation.md) | What became of each caveat in the documents |
+| [Benchmark](design/benchmark.md) | Peers in their best modes, on unlike models |
+| [Baseline](design/baseline.md) | Alternating runs against earlier commits |
+| [Roofline](design/roofline.md) | The least cost of a state on one node |

@@ -1,8 +1,0 @@
-# core-violation-beside-error-internal-error
-
-- **Found by:** An independent, model-run test of the core.
-- **Symptom:** Exit code 4 if one action had a violating successor and then an evaluation error.
-- **Cause:** The schedule claimed the violation, but a replay preferred any failure of the action.
-- **Fix:** That of `client-simulate-failing-disjunct-internal-error`.
-- **Test:** `confirmation::violating_successor_may_precede_a_failure_of_its_action`.
-- **Cost:** None.

@@ -51,7 +51,7 @@ pub struct Driver {
     pub round: u64,
     pub report: Report,
     /// This member has advanced `search` by itself in the current round.
-    has_run_alone: bool,
+    has_run_solo_rounds: bool,
     watchdog: Option<Watchdog>,
     pub is_leaving: Arc<AtomicBool>,
     chunks: Arc<ChunkQueue>,
@@ -93,7 +93,7 @@ impl Driver {
             member: 0,
             round: 0,
             report: Report::default(),
-            has_run_alone: false,
+            has_run_solo_rounds: false,
             watchdog: None,
             is_leaving: Arc::default(),
             chunks: Arc::clone(chunks),
@@ -111,7 +111,7 @@ impl Driver {
             self.search.ledger = Ledger::new(Arc::clone(strategy));
         }
         (self.member, self.round, self.search.step) = (member, 0, Step::Inventory);
-        (self.report, self.has_run_alone) = (Report::default(), false);
+        (self.report, self.has_run_solo_rounds) = (Report::default(), false);
         self.publish_progress();
     }
 
@@ -138,7 +138,7 @@ impl Driver {
                     || self.logged.strategy.as_ref() != Some(&self.search.ledger.strategy);
                 let entries = is_abandoned.then(|| self.logged.list_tail_entries());
                 self.report.result = StepResult::Solo(search, entries.unwrap_or_default());
-                self.has_run_alone = true;
+                self.has_run_solo_rounds = true;
             }
         }
         Ok(())
@@ -255,7 +255,7 @@ impl Driver {
         match report.result {
             StepResult::Solo(search, entries) => {
                 update = self.logged.append_entries(entries);
-                if !std::mem::take(&mut self.has_run_alone) {
+                if !std::mem::take(&mut self.has_run_solo_rounds) {
                     self.search = postcard::from_bytes(&search)
                         .map_err(describe_error("malformed report"))?;
                     self.publish_progress();

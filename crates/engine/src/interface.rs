@@ -10,7 +10,7 @@
 use fleetcheck_model::{CompileError, FailureId};
 use serde::{Deserialize, Serialize};
 
-use crate::{LedgerEntry, LedgerTail, LedgerUpdate, Space, Tally};
+use crate::{CountChecksum, LedgerEntry, LedgerTail, LedgerUpdate, Space};
 
 /// Why a state is the end of a counterexample.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,7 +63,7 @@ pub struct Summary {
     /// States per non-empty level. `None` in closure order, unless safety is violated.
     pub level_counts: Option<Vec<u128>>,
     /// All states; the checksum is the state digest.
-    pub states: Tally,
+    pub states: CountChecksum,
     /// The sum of orbit sizes; equal to `states.count` without symmetry.
     pub concrete_state_count: u128,
     /// Firings per rule instance; their sum is the transition count. Under symmetry the least

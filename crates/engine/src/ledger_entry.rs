@@ -18,29 +18,29 @@ const PAGE_MARKER: u128 = u128::MAX;
 
 /// A count and an order-independent checksum of a set of states. The count saturates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
+pub struct CountChecksum {
     pub count: u128,
     pub checksum: u128,
 }
 
-impl AddAssign for Tally {
+impl AddAssign for CountChecksum {
     fn add_assign(&mut self, other: Self) {
         self.count = self.count.saturating_add(other.count);
         self.checksum = add_checksums(self.checksum, other.checksum);
     }
 }
 
-impl SubAssign for Tally {
+impl SubAssign for CountChecksum {
     fn sub_assign(&mut self, other: Self) {
         self.count = self.count.wrapping_sub(other.count);
         self.checksum = subtract_checksums(self.checksum, other.checksum);
     }
 }
 
-impl Sum for Tally {
-    fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
+impl Sum for CountChecksum {
+    fn sum<I: Iterator<Item = Self>>(count_checksums: I) -> Self {
         let mut total = Self::default();
-        tallies.for_each(|tally| total += tally);
+        count_checksums.for_each(|count_checksum| total += count_checksum);
         total
     }
 }
@@ -63,17 +63,17 @@ pub enum LedgerEntry {
     /// The levels after this entry count from 0.
     Strategy(Arc<Strategy>),
     /// The next level, which is never empty. It is a function of the problem and the strategy.
-    Level(Tally),
+    Level(CountChecksum),
     /// The next levels of a deep search.
     Page(Arc<LevelPage>),
 }
 
 impl LedgerEntry {
-    fn get_tally(&self) -> Option<Tally> {
+    fn get_count_checksum(&self) -> Option<CountChecksum> {
         match self {
             Self::Strategy(_) => None,
-            Self::Level(tally) => Some(*tally),
-            Self::Page(page) => Some(page.tally),
+            Self::Level(count_checksum) => Some(*count_checksum),
+            Self::Page(page) => Some(page.count_checksum),
         }
     }
 }
@@ -82,18 +82,21 @@ impl LedgerEntry {
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LevelPage {
     /// The sum of `counts`, and a digest of the sequence of the levels.
-    tally: Tally,
+    count_checksum: CountChecksum,
     counts: Compressed<u128>,
 }
 
 impl LevelPage {
     pub(crate) fn new(counts: &[u128], digest: u128) -> Self {
-        let tally = Tally {
+        let count_checksum = CountChecksum {
             count: counts.iter().copied().fold(0, u128::saturating_add),
             checksum: digest,
         };
         let counts = Compressed::new(counts);
-        Self { tally, counts }
+        Self {
+            count_checksum,
+            counts,
+        }
     }
 }
 
@@ -109,7 +112,7 @@ pub struct LedgerUpdate {
 pub struct LedgerTail {
     pub update: LedgerUpdate,
     /// The levels after `update`. They form no page yet, so the log cannot hold them.
-    pub unpaged_levels: Vec<Tally>,
+    pub unpaged_levels: Vec<CountChecksum>,
 }
 
 impl LedgerTail {
@@ -135,11 +138,13 @@ pub(crate) fn find_current_entries(
     (None, entries)
 }
 
-/// Returns the last strategy of `entries`, and the tally of each level or page that follows it.
-pub fn find_current_levels(entries: &[LedgerEntry]) -> (Option<&Arc<Strategy>>, Vec<Tally>) {
+/// Returns the last strategy of `entries`, and the count and checksum of each level or page that follows it.
+pub fn find_current_levels(
+    entries: &[LedgerEntry],
+) -> (Option<&Arc<Strategy>>, Vec<CountChecksum>) {
     let (strategy, entries) = find_current_entries(entries);
-    let tallies = entries.iter().filter_map(LedgerEntry::get_tally);
-    (strategy, tallies.collect())
+    let count_checksums = entries.iter().filter_map(LedgerEntry::get_count_checksum);
+    (strategy, count_checksums.collect())
 }
 
 fn find_furthest_entries(entries: &[LedgerEntry]) -> &[LedgerEntry] {
@@ -147,8 +152,8 @@ fn find_furthest_entries(entries: &[LedgerEntry]) -> &[LedgerEntry] {
     (searches.max_by_key(|levels| count_ledger_states(levels))).unwrap_or_default()
 }
 
-/// Returns the tally of each level or page of the strategy of `entries` that has found the most states.
-pub fn find_furthest_levels(entries: &[LedgerEntry]) -> Vec<Tally> {
+/// Returns the count and checksum of each level or page of the strategy of `entries` that has found the most states.
+pub fn find_furthest_levels(entries: &[LedgerEntry]) -> Vec<CountChecksum> {
     find_current_levels(find_furthest_entries(entries)).1
 }
 
@@ -158,7 +163,11 @@ pub fn find_furthest_level_counts(entries: &[LedgerEntry]) -> Vec<u128> {
     for entry in find_furthest_entries(entries) {
         match entry {
             LedgerEntry::Page(page) => counts.extend(page.counts.decompress_values()),
-            other => counts.extend(other.get_tally().map(|tally| tally.count)),
+            other => counts.extend(
+                other
+                    .get_count_checksum()
+                    .map(|count_checksum| count_checksum.count),
+            ),
         }
     }
     counts
@@ -183,7 +192,7 @@ pub fn is_in_unlogged_page(entries: &[LedgerEntry], depth: u32) -> bool {
 /// Returns the states that the last strategy of `entries` has found.
 pub fn count_ledger_states(entries: &[LedgerEntry]) -> u128 {
     let (_, levels) = find_current_levels(entries);
-    levels.into_iter().sum::<Tally>().count
+    levels.into_iter().sum::<CountChecksum>().count
 }
 
 /// A level is a count and a checksum, as in version 1 of the log. A count of 0 precedes a strategy.
@@ -192,7 +201,9 @@ impl Serialize for LedgerEntry {
         match self {
             Self::Strategy(strategy) => (0_u128, strategy).serialize(serializer),
             Self::Page(page) => (PAGE_MARKER, page).serialize(serializer),
-            Self::Level(tally) => (tally.count, tally.checksum).serialize(serializer),
+            Self::Level(count_checksum) => {
+                (count_checksum.count, count_checksum.checksum).serialize(serializer)
+            }
         }
     }
 }
@@ -218,7 +229,7 @@ impl<'de> Visitor<'de> for EntryVisitor {
             Some(0) => elements.next_element()?.map(LedgerEntry::Strategy),
             Some(PAGE_MARKER) => elements.next_element()?.map(LedgerEntry::Page),
             Some(count) => (elements.next_element()?)
-                .map(|checksum| LedgerEntry::Level(Tally { count, checksum })),
+                .map(|checksum| LedgerEntry::Level(CountChecksum { count, checksum })),
         };
         entry.ok_or_else(|| A::Error::custom("a ledger entry has fewer than 2 elements"))
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fleetcheck_engine::{
-    DeadlockMode, Execution, LedgerEntry, SearchOrder, Tally, find_current_levels,
+    CountChecksum, DeadlockMode, Execution, LedgerEntry, SearchOrder, find_current_levels,
     find_furthest_level_counts, find_furthest_levels,
 };
 use fleetcheck_frontend::{Binding, PrintedText, PropertyKind, Violation};
@@ -225,14 +225,15 @@ impl RunResult {
         levels: &[LedgerEntry],
         reason: impl Into<String>,
     ) -> Self {
-        let (strategy, tallies) = (find_current_levels(levels).0, find_furthest_levels(levels));
+        let (strategy, count_checksums) =
+            (find_current_levels(levels).0, find_furthest_levels(levels));
         // Version 0.1.0 logged no strategy, and always searched in level order.
         let is_old_run = strategy.is_none()
-            && (!tallies.is_empty() || spec.options.por == PartialOrderReduction::EdgeLean);
+            && (!count_checksums.is_empty() || spec.options.por == PartialOrderReduction::EdgeLean);
         let level_counts = (is_old_run || spec.options.select_order() == SearchOrder::Levels)
             .then(|| find_furthest_level_counts(levels));
         // Only in that version was the digest the sum of the levels' checksums.
-        let checksums = tallies
+        let checksums = count_checksums
             .iter()
             .filter(|_| is_old_run)
             .map(|level| level.checksum);
@@ -248,7 +249,7 @@ impl RunResult {
             incomplete_reason: Some(reason.into()),
             has_unconfirmed_violation: false,
             restart: None,
-            states: tallies.into_iter().sum::<Tally>().count,
+            states: count_checksums.into_iter().sum::<CountChecksum>().count,
             concrete_states: None,
             transitions: None,
             depth: level_counts.as_deref().map(compute_depth),

@@ -1,6 +1,6 @@
 //! `Job::finish` on summaries that an engine could return, wrong ones included.
 
-use fleetcheck_engine::{Counterexample, Summary, Tally, ViolationKind};
+use fleetcheck_engine::{CountChecksum, Counterexample, Summary, ViolationKind};
 use fleetcheck_job::{JobError, RunResult, RunSpec, StopFlag, Verdict, prepare, prepare_until};
 
 const MODEL: &str = r#"
@@ -19,7 +19,7 @@ fn finish_with_path(kind: ViolationKind, length: usize) -> Result<RunResult, Job
             states: (1..=length as u64 + 1).map(|code| vec![code]).collect(),
         }),
         level_counts: Some(vec![1, 1, 1]),
-        states: Tally {
+        states: CountChecksum {
             count: 3,
             checksum: u128::MAX,
         },

@@ -1,8 +1,8 @@
 //! What a result claims when its search is stopped after any round.
 
 use fleetcheck_engine::{
-    Advance, Engine, EngineError, LedgerEntry, Outbox, Participant, Progress, Resources,
-    SearchOrder, Space, Tally,
+    Advance, CountChecksum, Engine, EngineError, LedgerEntry, Outbox, Participant, Progress,
+    Resources, SearchOrder, Space,
 };
 use fleetcheck_job::{PropertyKind, RunResult, RunSpec, prepare};
 
@@ -76,7 +76,7 @@ fn a_stop_before_the_schedule_is_built_claims_no_invariant() {
 
 #[test]
 fn a_run_that_stops_after_a_change_of_strategy_keeps_the_earlier_states() {
-    let create_level = |count| LedgerEntry::Level(Tally { count, checksum: 0 });
+    let create_level = |count| LedgerEntry::Level(CountChecksum { count, checksum: 0 });
     let strategy = LedgerEntry::Strategy(Default::default());
     let mut ledger = vec![strategy.clone(), create_level(1), create_level(7), strategy];
     let spec = RunSpec::new(

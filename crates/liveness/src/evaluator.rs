@@ -58,7 +58,7 @@ impl StepLabel<'_> {
 }
 
 /// A step that changes its state.
-pub(crate) struct Step<'a> {
+pub(crate) struct LabeledStep<'a> {
     /// The index of the source among the expanded states.
     pub source: usize,
     pub rule: u32,
@@ -123,7 +123,11 @@ impl PredicateEvaluator {
 
     /// Calls `visit` with the steps of the concatenated `states`.
     #[inline]
-    pub(crate) fn visit_steps(&mut self, states: &[u64], mut visit: impl FnMut(Step)) -> Result {
+    pub(crate) fn visit_steps(
+        &mut self,
+        states: &[u64],
+        mut visit: impl FnMut(LabeledStep),
+    ) -> Result {
         let description = self.problem.get_description();
         let word_count = description.word_count;
         let selected = self.problem.stubborn_sets.as_ref().map(|sets| {
@@ -166,7 +170,7 @@ impl PredicateEvaluator {
                 (self.label.iter_mut().zip(label)).for_each(|(word, rule_word)| *word |= rule_word);
                 label = &self.label;
             }
-            visit(Step {
+            visit(LabeledStep {
                 source,
                 rule: transition.rule,
                 label: StepLabel(label),

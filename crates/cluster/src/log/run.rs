@@ -364,7 +364,7 @@ mod tests {
 
     #[test]
     fn a_repeated_search_has_one_count_in_its_summary_and_its_result() {
-        let level = fleetcheck_engine::Tally {
+        let level = fleetcheck_engine::CountChecksum {
             count: 232,
             checksum: 1,
         };

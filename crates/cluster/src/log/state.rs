@@ -389,7 +389,7 @@ mod tests {
         let levels = counts
             .iter()
             .map(|&count| {
-                LedgerEntry::Level(fleetcheck_engine::Tally {
+                LedgerEntry::Level(fleetcheck_engine::CountChecksum {
                     count: count.into(),
                     checksum: 0,
                 })

@@ -8,7 +8,7 @@ use super::forecast::estimate_growth;
 use super::ledger::Ledger;
 use super::load::{Costs, Effort, Load};
 use super::placement::{Capacity, compute_weights};
-use super::step::SurveyStep;
+use super::step::MeasureShardsStep;
 use crate::Tuning;
 
 const DEFAULT_REBALANCE_THRESHOLD: u64 = 500_000;
@@ -54,9 +54,9 @@ pub struct Balancer {
     pub used_count: u64,
     /// The search must grow by a quarter between two attempts to rebalance.
     entries_at_last_attempt: u64,
-    /// The next survey sizes the shards by the members' speeds.
+    /// The next measurement sizes the shards by the members' speeds.
     has_straggler: bool,
-    /// Those of the last survey or sample, until they are adopted.
+    /// Those of the last measurement or sample, until they are adopted.
     efforts: Vec<(u32, Effort)>,
     /// Per member, its share by speed divided by its share by capacity.
     pub speed_factors: Vec<f64>,
@@ -157,13 +157,13 @@ impl Balancer {
         }
     }
 
-    /// Returns the survey of a move of shards, if they should move now.
-    pub fn request_survey(
+    /// Returns the measurement of a move of shards, if they should move now.
+    pub fn request_measurement(
         &mut self,
         load: Load,
         ledger: &Ledger,
         tuning: &Tuning,
-    ) -> Option<SurveyStep> {
+    ) -> Option<MeasureShardsStep> {
         let (total, is_flat) = (ledger.entry_count, ledger.strategy.plan.is_none());
         if total <= self.entries_at_last_attempt + self.entries_at_last_attempt / 4 {
             return None;
@@ -205,7 +205,7 @@ impl Balancer {
             _ => (0, total),
         };
         let piece_count = if first_level > 0 { 6 } else { 12 } * thread_count;
-        Some(SurveyStep {
+        Some(MeasureShardsStep {
             piece_size: (entry_count / piece_count).max(1),
             first_level: first_level as u32,
             closes_next_level: is_flat,
@@ -233,7 +233,7 @@ impl Balancer {
         self.efforts = efforts;
     }
 
-    /// Scales the weights by the members' speeds, if a straggler caused the survey.
+    /// Scales the weights by the members' speeds, if a straggler caused the measurement.
     pub fn resize_shares(&mut self, tuning: &Tuning) {
         if std::mem::take(&mut self.has_straggler) {
             self.adopt_speeds(tuning);
@@ -316,7 +316,7 @@ mod tests {
             ..Load::default()
         };
         if balancer
-            .request_survey(load, &ledger, &Tuning::default())
+            .request_measurement(load, &ledger, &Tuning::default())
             .is_some()
         {
             let efforts = micros.map(|micros| Effort {

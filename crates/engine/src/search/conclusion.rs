@@ -9,7 +9,7 @@ use super::ledger::Ledger;
 use super::report::AuditReport;
 use super::step::Step;
 use crate::space::CompiledProblem;
-use crate::{Counterexample, EngineError, SearchOrder, Summary, Tally, ViolationKind};
+use crate::{CountChecksum, Counterexample, EngineError, SearchOrder, Summary, ViolationKind};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Conclusion {
@@ -115,7 +115,7 @@ impl Conclusion {
         Ok(Summary {
             counterexample,
             level_counts: has_levels.then(|| level_counts.collect()),
-            states: Tally {
+            states: CountChecksum {
                 count: state_count,
                 ..self.audit.concrete
             },

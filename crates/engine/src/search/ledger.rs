@@ -12,15 +12,15 @@ use super::report::LevelReport;
 use super::weight::Weight;
 use crate::error::ensure;
 use crate::{
-    EngineError, LedgerEntry, LedgerTail, LedgerUpdate, LevelPage, SearchOrder, Strategy, Tally,
-    count_ledger_levels, find_current_entries,
+    CountChecksum, EngineError, LedgerEntry, LedgerTail, LedgerUpdate, LevelPage, SearchOrder,
+    Strategy, count_ledger_levels, find_current_entries,
 };
 
 /// One level, or a member's part of it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Level {
     /// The stored states: representatives in the flat space, concrete states in the layered one.
-    pub tally: Tally,
+    pub count_checksum: CountChecksum,
     pub entry_count: u64,
     /// The number of orbits times [`Ledger::weight_divisor`].
     pub state_weight: Weight,
@@ -32,7 +32,7 @@ pub struct Level {
 
 impl Level {
     pub fn merge(&mut self, other: Self) {
-        self.tally += other.tally;
+        self.count_checksum += other.count_checksum;
         self.entry_count += other.entry_count;
         self.state_weight += other.state_weight;
         self.max_successor_count = self.max_successor_count.max(other.max_successor_count);
@@ -40,7 +40,7 @@ impl Level {
 
     /// Returns the numbering of the next level, if this one has `numbering`.
     pub fn get_next_numbering(&self, numbering: Numbering) -> Numbering {
-        numbering.advance_level(self.tally.count, self.max_successor_count)
+        numbering.advance_level(self.count_checksum.count, self.max_successor_count)
     }
 }
 
@@ -50,7 +50,7 @@ impl Level {
 pub struct Ledger {
     pub strategy: Arc<Strategy>,
     pub levels: Levels,
-    pub total: Tally,
+    pub total: CountChecksum,
     pub entry_count: u64,
     pub state_weight: Weight,
     /// The weight of one orbit, and of one firing in it; 0 before the first level.
@@ -112,16 +112,16 @@ impl Ledger {
         }
     }
 
-    /// Returns the tally of `level` with its count of orbits.
-    fn convert_level(&self, level: &Level) -> Tally {
-        Tally {
+    /// Returns the count and checksum of `level` with its count of orbits.
+    fn convert_level(&self, level: &Level) -> CountChecksum {
+        CountChecksum {
             count: self.convert_weight(level.state_weight),
-            ..level.tally
+            ..level.count_checksum
         }
     }
 
     /// Returns the levels after the last entry of [`Self::create_entry`].
-    fn list_unpaged_levels(&self) -> Vec<Tally> {
+    fn list_unpaged_levels(&self) -> Vec<CountChecksum> {
         let recent = self.levels.get_recent_levels();
         let entry_count = UNCOMPRESSED_LEVEL_COUNT.saturating_sub(self.levels.len() - recent.len());
         let levels = recent.iter().skip(entry_count);
@@ -152,7 +152,7 @@ impl Ledger {
     ) -> Result<(), EngineError> {
         let previous_count = self.levels.len();
         for (index, (level, expanded)) in (first_level as usize..).zip(report.levels) {
-            let inserted = level.tally;
+            let inserted = level.count_checksum;
             ensure!(
                 expanded == inserted,
                 "ledger imbalance at level {index}: inserted {inserted:?}, but expanded {expanded:?}"
@@ -188,8 +188,8 @@ impl Ledger {
     }
 
     /// Checks a scan of every visited set against the levels.
-    pub fn check_audit(&self, stored: Tally) -> Result<(), EngineError> {
-        let expected = self.levels.sum_tallies();
+    pub fn check_audit(&self, stored: CountChecksum) -> Result<(), EngineError> {
+        let expected = self.levels.sum_count_checksums();
         ensure!(
             stored == expected && self.total == expected,
             "ledger imbalance: the levels hold {expected:?}, but the store holds {stored:?}"

@@ -14,7 +14,7 @@ use super::ledger::Level;
 use super::numbering::Numbering;
 use crate::compressed::Compressed;
 use crate::error::ensure;
-use crate::{EngineError, Tally};
+use crate::{CountChecksum, EngineError};
 
 pub const PAGE_LENGTH: usize = 1 << 10;
 /// The first levels are never compressed.
@@ -26,22 +26,27 @@ const MIN_RECENT_LEVEL_COUNT: usize = 16;
 pub struct CompressedPage {
     /// Their checksums are 0.
     levels: Compressed<Level>,
-    /// Of the tallies of `levels`, with their checksums.
+    /// Of the counts of `levels`, with their checksums.
     pub digest: u128,
-    total: Tally,
+    total: CountChecksum,
     entry_count: u64,
 }
 
-fn extend_digest(digest: u128, tally: Tally) -> u128 {
-    let parts = [digest, tally.count, tally.checksum].map(u128::to_le_bytes);
+fn extend_digest(digest: u128, count_checksum: CountChecksum) -> u128 {
+    let parts = [digest, count_checksum.count, count_checksum.checksum].map(u128::to_le_bytes);
     xxh3_128(parts.as_flattened())
 }
 
 impl CompressedPage {
     fn new(mut levels: Vec<Level>) -> Self {
-        let tallies = levels.iter().map(|level| level.tally);
-        let (digest, total) = (tallies.clone().fold(0, extend_digest), tallies.sum());
-        levels.iter_mut().for_each(|level| level.tally.checksum = 0);
+        let count_checksums = levels.iter().map(|level| level.count_checksum);
+        let (digest, total) = (
+            count_checksums.clone().fold(0, extend_digest),
+            count_checksums.sum(),
+        );
+        levels
+            .iter_mut()
+            .for_each(|level| level.count_checksum.checksum = 0);
         Self {
             levels: Compressed::new(&levels),
             digest,
@@ -152,10 +157,14 @@ impl Levels {
         }
     }
 
-    pub fn sum_tallies(&self) -> Tally {
+    pub fn sum_count_checksums(&self) -> CountChecksum {
         let sum_page = |page_index| match self.get_compressed_page(page_index * PAGE_LENGTH) {
             Some(page) => page.total,
-            None => self.read_page(page_index).iter().map(|it| it.tally).sum(),
+            None => self
+                .read_page(page_index)
+                .iter()
+                .map(|it| it.count_checksum)
+                .sum(),
         };
         (0..=self.pages.len()).map(sum_page).sum()
     }
@@ -174,11 +183,15 @@ impl Levels {
         }
     }
 
-    /// Checks that the closed level at `index` has the tally `rebuilt`. The checksum of a compressed level
+    /// Checks that the closed level at `index` has the count and checksum `rebuilt`. The checksum of a compressed level
     /// is checked with the last level of its page, which the recent levels always follow.
-    pub fn check_rebuilt_level(&mut self, index: usize, rebuilt: Tally) -> Result<(), EngineError> {
+    pub fn check_rebuilt_level(
+        &mut self,
+        index: usize,
+        rebuilt: CountChecksum,
+    ) -> Result<(), EngineError> {
         let Some(page) = self.get_compressed_page(index).cloned() else {
-            let recorded = self.read_level(index).tally;
+            let recorded = self.read_level(index).count_checksum;
             ensure!(
                 recorded == rebuilt,
                 "ledger imbalance at level {index}: recorded {recorded:?}, but rebuilt {rebuilt:?}"
@@ -199,7 +212,7 @@ impl Levels {
             (progress.page_index, progress.rebuilt_count) == (page_index, offset),
             "level {index} was rebuilt without the earlier levels of its page"
         );
-        let recorded_count = progress.levels[offset].tally.count;
+        let recorded_count = progress.levels[offset].count_checksum.count;
         ensure!(
             recorded_count == rebuilt.count,
             "ledger imbalance at level {index}: recorded {recorded_count} states, but rebuilt {rebuilt:?}"
@@ -233,28 +246,33 @@ mod tests {
 
     const LEVEL_COUNT: usize = UNCOMPRESSED_LEVEL_COUNT + 3 * PAGE_LENGTH + 5;
 
-    fn create_tallies() -> Vec<Tally> {
+    fn create_count_checksums() -> Vec<CountChecksum> {
         let mut random = fastrand::Rng::with_seed(1);
-        let create_tally = |index| Tally {
+        let create_count_checksum = |index| CountChecksum {
             count: 1 + index as u128 % 2,
             checksum: random.u64(..).into(),
         };
-        (0..LEVEL_COUNT).map(create_tally).collect()
+        (0..LEVEL_COUNT).map(create_count_checksum).collect()
     }
 
-    fn rebuild_levels(first_level: usize, rebuilt: &[Tally]) -> Result<(), EngineError> {
-        let mut levels = Levels::from_iter(create_tallies().into_iter().map(|tally| Level {
-            tally,
-            ..Level::default()
-        }));
-        assert_eq!(levels.sum_tallies(), create_tallies().into_iter().sum());
+    fn rebuild_levels(first_level: usize, rebuilt: &[CountChecksum]) -> Result<(), EngineError> {
+        let mut levels = Levels::from_iter(create_count_checksums().into_iter().map(
+            |count_checksum| Level {
+                count_checksum,
+                ..Level::default()
+            },
+        ));
+        assert_eq!(
+            levels.sum_count_checksums(),
+            create_count_checksums().into_iter().sum()
+        );
         (first_level..LEVEL_COUNT)
             .try_for_each(|index| levels.check_rebuilt_level(index, rebuilt[index]))
     }
 
     #[test]
     fn every_difference_in_a_rebuilt_level_is_an_error() {
-        rebuild_levels(0, &create_tallies()).unwrap();
+        rebuild_levels(0, &create_count_checksums()).unwrap();
         let offsets = [
             0,
             1,
@@ -264,14 +282,14 @@ mod tests {
         ];
         let indexes = offsets.map(|offset| UNCOMPRESSED_LEVEL_COUNT + offset);
         for index in indexes.into_iter().chain([2]) {
-            let corruptions: [fn(&mut [Tally], usize); 3] = [
-                |tallies, index| tallies[index].count += 1,
-                |tallies, index| tallies[index].checksum ^= 1,
-                |tallies, index| tallies.swap(index, index - 2),
+            let corruptions: [fn(&mut [CountChecksum], usize); 3] = [
+                |count_checksums, index| count_checksums[index].count += 1,
+                |count_checksums, index| count_checksums[index].checksum ^= 1,
+                |count_checksums, index| count_checksums.swap(index, index - 2),
             ];
-            for corrupt_tallies in corruptions {
-                let mut rebuilt = create_tallies();
-                corrupt_tallies(&mut rebuilt, index);
+            for corrupt_count_checksums in corruptions {
+                let mut rebuilt = create_count_checksums();
+                corrupt_count_checksums(&mut rebuilt, index);
                 assert!(rebuild_levels(0, &rebuilt).is_err(), "level {index}");
             }
         }
@@ -279,7 +297,11 @@ mod tests {
 
     #[test]
     fn a_compressed_page_is_rebuilt_only_from_its_first_level() {
-        rebuild_levels(UNCOMPRESSED_LEVEL_COUNT + PAGE_LENGTH, &create_tallies()).unwrap();
-        assert!(rebuild_levels(UNCOMPRESSED_LEVEL_COUNT + 1, &create_tallies()).is_err());
+        rebuild_levels(
+            UNCOMPRESSED_LEVEL_COUNT + PAGE_LENGTH,
+            &create_count_checksums(),
+        )
+        .unwrap();
+        assert!(rebuild_levels(UNCOMPRESSED_LEVEL_COUNT + 1, &create_count_checksums()).is_err());
     }
 }

@@ -214,7 +214,7 @@ impl PlanningSchedule {
             key_thread_count: self.key_thread_count,
             has_key: decode_plan(&ledger.strategy).is_some_and(|plan| plan.has_key()),
             entry_growth: last.entry_count as f64 / previous.entry_count as f64,
-            last_level_share: last.tally.count as f64 / ledger.total.count as f64,
+            last_level_share: last.count_checksum.count as f64 / ledger.total.count as f64,
             flat: self.flat,
             max_set_state_count: self.max_set_state_count,
             probe_rate: self.probe_rate,

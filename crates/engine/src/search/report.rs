@@ -18,7 +18,7 @@ use super::planning::{PlanReport, PlanningSchedule};
 use super::shard_map::Assignment;
 use super::weight::Weight;
 use crate::error::Interruption;
-use crate::{EngineError, Tally, ViolationKind};
+use crate::{CountChecksum, EngineError, ViolationKind};
 
 /// A result that the threads of a member, and the members, combine.
 pub trait Merge: Default + Send {
@@ -55,7 +55,7 @@ impl Merge for LeastState {
     }
 }
 
-impl Merge for Tally {
+impl Merge for CountChecksum {
     fn merge(&mut self, other: Self) {
         *self += other;
     }
@@ -112,7 +112,7 @@ pub enum StepResult {
     Rank(RankReport),
     Plan(PlanReport),
     Distribution(DistributionProposal),
-    Survey(SurveyReport),
+    Measurements(ShardMeasurements),
     Audit(AuditReport),
     Liveness(fleetcheck_liveness::Report),
     Predecessor(LeastState),
@@ -138,7 +138,7 @@ impl Report {
             (Level(result), Level(other)) => result.merge(other),
             (Rank(result), Rank(other)) => result.merge(other),
             (Plan(result), Plan(other)) => result.merge(other),
-            (Survey(result), Survey(other)) => result.merge(other),
+            (Measurements(result), Measurements(other)) => result.merge(other),
             (Audit(result), Audit(other)) => result.merge(other),
             (Liveness(result), Liveness(other)) => result.merge(other),
             (Predecessor(result), Predecessor(other)) => result.merge(other),
@@ -225,7 +225,7 @@ pub struct SeedReport {
 pub struct LevelReport {
     /// For each level of the round, what was inserted and what was expanded. Only a search on a
     /// single shard has more than one.
-    pub levels: Vec<(Level, Tally)>,
+    pub levels: Vec<(Level, CountChecksum)>,
     pub findings: Findings,
     /// The firings from all `levels` but the last, if `Problem::omits_last_firings`.
     pub earlier_rule_weights: Vec<Weight>,
@@ -251,12 +251,12 @@ impl Merge for LevelReport {
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct SurveyReport {
+pub struct ShardMeasurements {
     pub pieces: Vec<Piece>,
     pub efforts: Vec<(u32, Effort)>,
 }
 
-impl Merge for SurveyReport {
+impl Merge for ShardMeasurements {
     fn merge(&mut self, other: Self) {
         self.pieces.extend(other.pieces);
         self.efforts.extend(other.efforts);
@@ -267,9 +267,9 @@ impl Merge for SurveyReport {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AuditReport {
     /// Comparable with the levels of the ledger.
-    pub stored: Tally,
+    pub stored: CountChecksum,
     /// The concrete states with their digest, which is the same in every space.
-    pub concrete: Tally,
+    pub concrete: CountChecksum,
     /// If the space counts only in the audit, these replace the weight and firings of the levels.
     pub findings: Option<Findings>,
     /// Each member with the count of its part of `stored`.

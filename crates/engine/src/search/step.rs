@@ -34,7 +34,7 @@ pub enum Step {
         proposer: u32,
         width: Option<usize>,
     },
-    Survey(SurveyStep),
+    MeasureShards(MeasureShardsStep),
     /// Send the entries of the shards that the new map splits or moves.
     Transfer,
     /// Insert the transferred entries.
@@ -53,7 +53,7 @@ pub enum Step {
 
 /// Report shards as pieces of about `piece_size` entries of the levels from `first_level` on.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct SurveyStep {
+pub struct MeasureShardsStep {
     pub piece_size: u64,
     pub first_level: u32,
     pub closes_next_level: bool,
@@ -75,7 +75,7 @@ impl Step {
     /// that level along and repeats nothing.
     pub fn closes_next_level(&self) -> bool {
         match self {
-            Self::Survey(survey) => survey.closes_next_level,
+            Self::MeasureShards(measurement) => measurement.closes_next_level,
             step => matches!(step, Self::Sample { .. }),
         }
     }
@@ -99,7 +99,7 @@ impl Step {
             Self::Level(step) | Self::Rank { next: step, .. } if step.is_replay => "rebuilding",
             Self::Inventory | Self::Seed | Self::Level(_) | Self::Rank { .. } => "exploring",
             Self::Plan { .. } | Self::Sample { .. } | Self::Distribute { .. } => "planning",
-            Self::Survey(_) | Self::Transfer | Self::Install => "rebalancing",
+            Self::MeasureShards(_) | Self::Transfer | Self::Install => "rebalancing",
             Self::Audit | Self::Finished(_) => "auditing",
             Self::Liveness(check) if check.is_constructing_counterexample() => "counterexample",
             Self::Liveness(_) => "liveness",

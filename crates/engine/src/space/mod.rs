@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 
 pub use compiled::CompiledProblem;
 
-use crate::Tally;
+use crate::CountChecksum;
 use crate::error::RoundResult;
 use crate::search::distribution::{DistributionProposal, WireAgreement};
 use crate::search::findings::Findings;
@@ -75,8 +75,12 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     fn hash_cores(&self, context: &mut Self::Context, entries: &[u64], hashes: &mut Vec<u64>);
     /// Returns the entry that stands for the concrete `state`.
     fn create_entry(&self, context: &mut Self::Context, state: &[u64]) -> RoundResult<Vec<u64>>;
-    /// Returns a tally that is the same on every member, however the states are cut into entries.
-    fn tally_entries(&self, context: &mut Self::Context, entries: &[u64]) -> RoundResult<Tally>;
+    /// Returns a count and checksum that is the same on every member, however the states are cut into entries.
+    fn checksum_entries(
+        &self,
+        context: &mut Self::Context,
+        entries: &[u64],
+    ) -> RoundResult<CountChecksum>;
 
     /// Checks and expands `entries`, and calls `emit` with the core hashes of the successors, and with
     /// these in `form`. Its duration should be proportional to the length of `entries`.
@@ -90,17 +94,17 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
         emit: impl FnMut(&[u64], &[u64]),
     ) -> RoundResult;
 
-    /// Adds the weight of the expanded `entries`, whose tally is `tally`, to `findings`, and any
+    /// Adds the weight of the expanded `entries`, whose count and checksum is `count_checksum`, to `findings`, and any
     /// statistics that neither their expansion nor the audit adds.
     fn count_entries(
         &self,
         _context: &mut Self::Context,
         _entries: &[u64],
-        tally: Tally,
+        count_checksum: CountChecksum,
         _visit: Visit,
         findings: &mut Findings,
     ) -> RoundResult {
-        findings.state_weight += tally.count;
+        findings.state_weight += count_checksum.count;
         Ok(())
     }
 

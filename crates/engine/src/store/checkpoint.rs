@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::directory::{Importance, RunDirectory};
 use super::format_segment_name;
 use super::record_file::RecordFile;
-use crate::Tally;
+use crate::CountChecksum;
 use crate::search::ledger::Ledger;
 
 const MANIFEST_NAME: &str = "manifest";
@@ -26,7 +26,7 @@ const DEFAULT_INTERVAL_MS: u64 = 10_000;
 pub struct SavedShard {
     pub range: Range<u64>,
     pub level_count: u32,
-    pub total: Tally,
+    pub total: CountChecksum,
 }
 
 /// The root of a checkpoint. It replaces the previous one after the segments are written.

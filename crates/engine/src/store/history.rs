@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::chunk_index::{Chunk, ChunkIndex};
 use super::directory::Importance;
 use super::record_file::RecordFile;
-use crate::Tally;
+use crate::CountChecksum;
 use crate::error::RoundResult;
 use crate::space::StateSpace;
 
@@ -29,7 +29,7 @@ pub struct ChunkHeader {
     pub level: u32,
     pub entry_count: u32,
     /// In the last chunk of a level, the states of the shard through that level.
-    pub total: Option<Tally>,
+    pub total: Option<CountChecksum>,
 }
 
 /// Lets any thread read a chunk without the shard's lock.
@@ -143,13 +143,13 @@ impl History {
     }
 
     /// Returns the states of the levels below `level`.
-    pub fn get_total_below(&self, level: u32) -> io::Result<Tally> {
+    pub fn get_total_below(&self, level: u32) -> io::Result<CountChecksum> {
         let total = (self.find_chunk_below(level)?).and_then(|chunk| chunk.header.total);
         Ok(total.unwrap_or_default())
     }
 
     /// Returns the states of all levels.
-    pub fn get_total(&self) -> Tally {
+    pub fn get_total(&self) -> CountChecksum {
         let total = (self.chunks.get_last_chunk()).and_then(|chunk| chunk.header.total);
         total.unwrap_or_default()
     }
@@ -187,16 +187,16 @@ impl History {
         })
     }
 
-    /// Appends `entries`, whose states are `tally`, as a new level.
+    /// Appends `entries`, whose states are `count_checksum`, as a new level.
     pub fn push_level<S: StateSpace>(
         &mut self,
         space: &S,
         context: &mut S::Context,
         level: u32,
         entries: &[u64],
-        mut tally: Tally,
+        mut count_checksum: CountChecksum,
     ) {
-        tally += self.get_total();
+        count_checksum += self.get_total();
         let entry_length = space.get_entry_length();
         let word_count = space.get_compiled().get_description().word_count;
         let chunk_length =
@@ -206,7 +206,7 @@ impl History {
             let header = ChunkHeader {
                 level,
                 entry_count: (entries.len() / entry_length) as u32,
-                total: (chunks.len() == 0).then_some(tally),
+                total: (chunks.len() == 0).then_some(count_checksum),
             };
             self.push_chunk(header, space.pack_entries(context, entries), 0);
         }

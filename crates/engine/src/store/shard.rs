@@ -12,7 +12,7 @@ use crate::error::{Interruption, RoundResult};
 use crate::search::ledger::Level;
 use crate::search::report::{AuditReport, Merge};
 use crate::space::StateSpace;
-use crate::{Hook, Tally};
+use crate::{CountChecksum, Hook};
 
 /// A visited set is copied when it is read, grows or is written, and its new level is unpacked.
 const WORKSPACE_FACTOR: u64 = 3;
@@ -162,12 +162,12 @@ impl<S: StateSpace> Shard<S> {
         }
         let (mut table, space) = (self.take_table(context)?, &*self.space);
         let entries = space.close_level(context, &mut table, is_complete)?;
-        let tally = space.tally_entries(context, &entries)?;
+        let count_checksum = space.checksum_entries(context, &entries)?;
         self.history
-            .push_level(space, context, level, &entries, tally);
+            .push_level(space, context, level, &entries, count_checksum);
         self.table = Some(table);
         let closed = Level {
-            tally,
+            count_checksum,
             entry_count: (entries.len() / space.get_entry_length()) as u64,
             ..Level::default()
         };
@@ -210,7 +210,7 @@ impl<S: StateSpace> Shard<S> {
     }
 
     /// Loads the levels below `level_count` from the segment, as far as they are intact, and
-    /// returns how many levels the shard then holds. `expected` is the tally of all of them.
+    /// returns how many levels the shard then holds. `expected` is the count and checksum of all of them.
     ///
     /// A segment can be older or newer than its manifest, or a mixture, so the loaded states
     /// themselves are checked against the totals in the headers.
@@ -218,9 +218,9 @@ impl<S: StateSpace> Shard<S> {
         &mut self,
         context: &mut S::Context,
         level_count: u32,
-        expected: Tally,
+        expected: CountChecksum,
     ) -> RoundResult<u32> {
-        let (mut total, mut restored_count, mut kept_count) = (Tally::default(), 0, 0);
+        let (mut total, mut restored_count, mut kept_count) = (CountChecksum::default(), 0, 0);
         let segment_bytes = self
             .history
             .segment
@@ -250,7 +250,11 @@ impl<S: StateSpace> Shard<S> {
     }
 
     /// Loads the next level of the segment, adds it to `total`, and returns its number.
-    fn restore_level(&mut self, context: &mut S::Context, total: &mut Tally) -> RoundResult<u32> {
+    fn restore_level(
+        &mut self,
+        context: &mut S::Context,
+        total: &mut CountChecksum,
+    ) -> RoundResult<u32> {
         let (space, mut entries, mut level) = (Arc::clone(&self.space), Vec::new(), None);
         loop {
             space.get_compiled().check_abort()?;
@@ -260,10 +264,10 @@ impl<S: StateSpace> Shard<S> {
             space.insert_entries(context, &mut table, &entries)?;
             let inserted = space.close_level(context, &mut table, true)?;
             self.table = Some(table);
-            let tally = space.tally_entries(context, &inserted)?;
-            *total += tally;
+            let count_checksum = space.checksum_entries(context, &inserted)?;
+            *total += count_checksum;
             if *level.get_or_insert(header.level) != header.level
-                || tally != space.tally_entries(context, &entries)?
+                || count_checksum != space.checksum_entries(context, &entries)?
                 || header.total.is_some_and(|recorded| recorded != *total)
             {
                 return Err(Interruption::DataLoss.into());

@@ -12,7 +12,7 @@ use super::router::Destinations;
 use super::stealing::ChunkQueue;
 use super::threads::ThreadState;
 use super::wire;
-use crate::Tally;
+use crate::CountChecksum;
 use crate::error::{Interruption, RoundResult, ensure};
 use crate::search::ledger::Level;
 use crate::search::report::LevelReport;
@@ -72,18 +72,18 @@ fn update_encoding<S: StateSpace>(destinations: &Destinations<S>, step: LevelSte
 /// A state whose successors take more words is too slow to compare, and the attempt would need their memory again.
 const MAX_COMPARED_SUCCESSOR_WORDS: usize = 1 << 19;
 
-/// Checks and expands `entries`, which belong to `step`. Returns their tally.
+/// Checks and expands `entries`, which belong to `step`. Returns their count and checksum.
 fn expand_entries<S: StateSpace>(
     state: &mut ThreadState<S>,
     entries: &[u64],
     step: LevelStep,
     destinations: &Destinations<S>,
-) -> RoundResult<Tally> {
+) -> RoundResult<CountChecksum> {
     let (space, table) = (destinations.space, &destinations.table);
     let ThreadState {
         context,
         router,
-        pacer,
+        batch_sizer,
         sampler,
         findings,
         costs,
@@ -94,9 +94,9 @@ fn expand_entries<S: StateSpace>(
         is_expanded: space.get_compiled().problem.max_depth != Some(step.level),
     };
     router.select_channel(Channel::Successors(step.level + 1), context, destinations)?;
-    let (form, previous_time) = (router.get_form(), pacer.busy_time);
+    let (form, previous_time) = (router.get_form(), batch_sizer.busy_time);
     let mut has_large_expansion = false;
-    pacer.run_batches(space, entries, |batch| {
+    batch_sizer.run_batches(space, entries, |batch| {
         space.expand_entries(context, batch, visit, form, findings, |hashes, rows| {
             has_large_expansion |= rows.len()
                 > MAX_COMPARED_SUCCESSOR_WORDS * (batch.len() / space.get_entry_length());
@@ -104,18 +104,18 @@ fn expand_entries<S: StateSpace>(
         })?;
         router.flush_full_buffers(context, destinations)
     })?;
-    costs.expansion_nanos += (pacer.busy_time - previous_time).as_nanos() as u64;
+    costs.expansion_nanos += (batch_sizer.busy_time - previous_time).as_nanos() as u64;
     costs.expanded_count += (entries.len() / space.get_entry_length()) as u64;
-    let tally = space.tally_entries(context, entries)?;
+    let count_checksum = space.checksum_entries(context, entries)?;
     if visit.is_checked && !entries.is_empty() {
-        space.count_entries(context, entries, tally, visit, findings)?;
+        space.count_entries(context, entries, count_checksum, visit, findings)?;
         // The interpreter replays a violation anyway.
         if findings.violation.is_none() && !has_large_expansion {
-            sampler.compare_small_search(space, context, entries, visit, tally.count)?;
-            sampler.sample_entries(space, context, entries, visit, pacer.busy_time)?;
+            sampler.compare_small_search(space, context, entries, visit, count_checksum.count)?;
+            sampler.sample_entries(space, context, entries, visit, batch_sizer.busy_time)?;
         }
     }
-    Ok(tally)
+    Ok(count_checksum)
 }
 
 fn expand_encoded_chunk<S: StateSpace>(
@@ -123,7 +123,7 @@ fn expand_encoded_chunk<S: StateSpace>(
     chunk: &[u8],
     step: LevelStep,
     destinations: &Destinations<S>,
-) -> RoundResult<Tally> {
+) -> RoundResult<CountChecksum> {
     let (_, messages) = wire::decode_batch(destinations.space, &mut state.context, chunk)?;
     let entries = (destinations.space).convert_rows(&mut state.context, &messages, Form::Entries);
     expand_entries(state, &entries, step, destinations)
@@ -133,7 +133,7 @@ fn expand_encoded_chunk<S: StateSpace>(
 fn create_report<S: StateSpace>(
     round: &mut Round<S>,
     mut inserted: Level,
-    expanded: Tally,
+    expanded: CountChecksum,
 ) -> LevelReport {
     let mut report = LevelReport::default();
     for state in round.threads.iterate_states() {
@@ -225,17 +225,18 @@ pub fn explore_level<S: StateSpace>(
     let (shards, level) = (destinations.shards, step.level);
     update_encoding(destinations, step);
     let replay = replay_level(round, step)?;
-    let (mut inserted, mut expanded, mut chunks) = (Level::default(), Tally::default(), Vec::new());
+    let (mut inserted, mut expanded, mut chunks) =
+        (Level::default(), CountChecksum::default(), Vec::new());
     for shard in &shards.owned {
         let history = &shard.states.lock().history;
-        let mut tally = history.get_total_below(level + 1)?;
-        if tally.count == u128::MAX {
+        let mut count_checksum = history.get_total_below(level + 1)?;
+        if count_checksum.count == u128::MAX {
             return Err(Interruption::CountOverflow.into());
         }
-        tally -= history.get_total_below(level)?;
-        inserted.tally += tally;
+        count_checksum -= history.get_total_below(level)?;
+        inserted.count_checksum += count_checksum;
         match &replay {
-            Some(replay) if replay.covers_range(&shard.range) => expanded += tally,
+            Some(replay) if replay.covers_range(&shard.range) => expanded += count_checksum,
             _ => chunks.extend(history.list_chunks(level)?),
         }
     }
@@ -279,13 +280,13 @@ fn take_frontiers<S: StateSpace>(
     (tasks.map(|task| task.range.len() as u64).sum::<u64>() == entry_count).then_some(frontiers)
 }
 
-/// Expands `frontiers`, or else `chunks`, and records the next frontiers. Returns the tally of the level.
+/// Expands `frontiers`, or else `chunks`, and records the next frontiers. Returns the count and checksum of the level.
 fn expand_frontiers<S: StateSpace>(
     round: &mut Round<S>,
     mut frontiers: Option<Vec<Option<Frontier>>>,
     chunks: Vec<ChunkSlice>,
     step: LevelStep,
-) -> RoundResult<Tally> {
+) -> RoundResult<CountChecksum> {
     let (destinations, space) = (round.destinations, round.destinations.space);
     let mut lists = vec![Vec::new(); round.threads.get_thread_count()];
     match &mut frontiers {
@@ -320,14 +321,14 @@ fn expand_frontiers<S: StateSpace>(
     result
 }
 
-/// Expands `chunks`, except those that thieves take from `queue` meanwhile. Returns their tally.
+/// Expands `chunks`, except those that thieves take from `queue` meanwhile. Returns their count and checksum.
 fn expand_chunks<S: StateSpace>(
     round: &mut Round<S>,
     chunks: Vec<ChunkSlice>,
     step: LevelStep,
     numbers: &LevelNumbers,
     queue: &ChunkQueue,
-) -> RoundResult<Tally> {
+) -> RoundResult<CountChecksum> {
     let (destinations, space) = (round.destinations, round.destinations.space);
     let slices = Vec::from_iter(round.split_chunks(chunks).into_iter().enumerate());
     let mut expanded = round.run_tasks(&slices, |state, (index, slice)| {
@@ -340,7 +341,7 @@ fn expand_chunks<S: StateSpace>(
         let channel = Channel::Successors(step.level);
         let messages = space.convert_rows(context, &entries, Form::Messages);
         queue.push_chunk(wire::encode_batch(space, context, channel, &messages)?);
-        Ok(Tally::default())
+        Ok(CountChecksum::default())
     })?;
     if step.is_stealing {
         queue.mark_complete();

@@ -163,7 +163,7 @@ impl<'a, S: StateSpace> EngineHost<'a, S> {
     fn pop_batch(&self) -> RoundResult<Option<Vec<u8>>> {
         for batches in self.batches {
             if let Some(batch) = batches.pop_batch()? {
-                *self.received.lock() += wire::tally_opaque_batch(&batch);
+                *self.received.lock() += wire::checksum_opaque_batch(&batch);
                 return Ok(Some(
                     wire::decompress_batch(self.destinations.space, &batch)?.into_owned(),
                 ));
@@ -191,7 +191,7 @@ impl<S: StateSpace> Host<<S::Nodes as NodeSpace>::Set> for EngineHost<'_, S> {
         self.destinations.shards.member
     }
 
-    fn is_alone(&self) -> bool {
+    fn is_single_member(&self) -> bool {
         self.destinations.shards.map.get_sole_owner() == Some(self.get_member())
     }
 
@@ -214,7 +214,7 @@ impl<S: StateSpace> Host<<S::Nodes as NodeSpace>::Set> for EngineHost<'_, S> {
 
     fn send_batch(&self, member: u32, batch: Vec<u8>) {
         let batch = wire::compress_batch(self.destinations.space, batch);
-        *self.sent.lock() += wire::tally_opaque_batch(&batch);
+        *self.sent.lock() += wire::checksum_opaque_batch(&batch);
         if let Err(error) = self.destinations.outbox.send_batch(member as usize, batch) {
             self.error.lock().get_or_insert(error.into());
         }

@@ -227,7 +227,8 @@ impl<S: StateSpace> ShardExecutor<S> {
         tracing::trace!(step.level, entry_count, micros, "explored a level");
         let unshared_micros = match (step.is_stealing, &report.levels[..]) {
             (true, [(inserted, expanded)]) => {
-                let stolen_share = 1.0 - expanded.count as f64 / inserted.tally.count.max(1) as f64;
+                let stolen_share =
+                    1.0 - expanded.count as f64 / inserted.count_checksum.count.max(1) as f64;
                 let gain = input.search.balancer.costs.estimate_stealing_gain();
                 let ratio = 1.0 / (1.0 - stolen_share * gain.max(0.0));
                 (micros as f64 * ratio.min(MAX_UNSHARED_RATIO)) as u64

@@ -2,6 +2,7 @@
 //! state space.
 
 mod audit;
+mod batch_sizer;
 mod chunk_stream;
 pub mod executor;
 mod frontier;
@@ -10,7 +11,6 @@ mod level_sample;
 mod liveness;
 pub mod member;
 mod owned_shards;
-mod pacer;
 mod persistence;
 mod ranking;
 mod round;

@@ -100,7 +100,7 @@ impl<S: StateSpace> Round<'_, S> {
         let router = &mut self.threads.get_first_state(space).router;
         for round_batches in batches {
             while let Some(batch) = round_batches.pop_batch()? {
-                router.received += wire::tally_opaque_batch(&batch);
+                router.received += wire::checksum_opaque_batch(&batch);
                 contents.push(wire::decompress_batch(space, &batch)?.into_owned());
             }
         }
@@ -112,13 +112,21 @@ impl<S: StateSpace> Round<'_, S> {
         let space = self.destinations.space;
         let slices = self.split_chunks(self.destinations.shards.list_chunks(level)?);
         let least = Mutex::new(LeastState::default());
-        self.run_tasks(&slices, |ThreadState { context, pacer, .. }, slice| {
-            let mut entries = Vec::new();
-            slice.read_entries(space, context, &mut entries)?;
-            pacer.run_batches(space, &entries, |batch| {
-                space.find_predecessor(context, batch, target, &least)
-            })
-        })?;
+        self.run_tasks(
+            &slices,
+            |ThreadState {
+                 context,
+                 batch_sizer,
+                 ..
+             },
+             slice| {
+                let mut entries = Vec::new();
+                slice.read_entries(space, context, &mut entries)?;
+                batch_sizer.run_batches(space, &entries, |batch| {
+                    space.find_predecessor(context, batch, target, &least)
+                })
+            },
+        )?;
         Ok(least.into_inner())
     }
 }

@@ -105,7 +105,7 @@ struct Buffer {
 }
 
 #[derive(Default)]
-pub struct Router {
+pub struct MessageRouter {
     /// `None` while all buffers are empty.
     channel: Option<Channel>,
     buffers: Vec<Buffer>,
@@ -125,7 +125,7 @@ pub struct Router {
     pub received: Traffic,
 }
 
-impl Router {
+impl MessageRouter {
     /// Discards what an interrupted round left behind.
     pub fn reset(&mut self) {
         if self.channel.take().is_some() {
@@ -287,7 +287,7 @@ impl Router {
         destinations: &Destinations<S>,
     ) -> RoundResult {
         let batch = wire::compress_batch(destinations.space, bytes);
-        self.sent += wire::tally_opaque_batch(&batch);
+        self.sent += wire::checksum_opaque_batch(&batch);
         Ok(destinations.outbox.send_batch(member as usize, batch)?)
     }
 
@@ -395,7 +395,7 @@ impl Router {
             let member = index - table.owned_count;
             let batch = wire::encode_batch(space, context, channel, rows)?;
             self.remote_count += count_messages();
-            self.sent += wire::tally_batch(&batch);
+            self.sent += wire::checksum_batch(&batch);
             destinations.log.append_batch(member, &batch);
             destinations.outbox.send_batch(member, batch)?;
         } else {

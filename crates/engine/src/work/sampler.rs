@@ -51,7 +51,7 @@ impl Sampler {
             return Ok(());
         }
         for entry in entries.chunks_exact(space.get_entry_length()) {
-            for index in 0..space.tally_entries(context, entry)?.count as u64 {
+            for index in 0..space.checksum_entries(context, entry)?.count as u64 {
                 if !reserve_comparisons(0) {
                     return Ok(());
                 }

@@ -6,7 +6,7 @@ use super::round::Round;
 use super::{audit, level, level_sample, transfer};
 use crate::error::{Interruption, RoundResult};
 use crate::search::load::Effort;
-use crate::search::report::{StepResult, SurveyReport};
+use crate::search::report::{ShardMeasurements, StepResult};
 use crate::search::step::Step;
 use crate::space::StateSpace;
 
@@ -52,7 +52,7 @@ pub fn run_step<S: StateSpace>(
                 let router = &mut round.threads.get_first_state(space).router;
                 router.send_opaque_batch(proposer, sample, destinations)?;
             }
-            StepResult::Survey(SurveyReport {
+            StepResult::Measurements(ShardMeasurements {
                 pieces: Vec::new(),
                 efforts: vec![(input.member, effort)],
             })
@@ -66,9 +66,9 @@ pub fn run_step<S: StateSpace>(
             let member_count = input.search.count_owners(*width);
             StepResult::Distribution(space.propose_distribution(context, &samples, member_count)?)
         }
-        Step::Survey(survey) => StepResult::Survey(SurveyReport {
+        Step::MeasureShards(measurement) => StepResult::Measurements(ShardMeasurements {
             pieces: round.visit_shards(|state, shard| {
-                transfer::survey_shard(&mut state.context, shard, *survey, destinations)
+                transfer::cut_shard(&mut state.context, shard, *measurement, destinations)
             })?,
             efforts: vec![(input.member, effort)],
         }),

@@ -7,9 +7,9 @@ use parking_lot::Mutex;
 use rayon::slice::ParallelSliceMut;
 use rayon::{Scope, ThreadPool, ThreadPoolBuilder};
 
+use super::batch_sizer::BatchSizer;
 use super::frontier::Frontier;
-use super::pacer::Pacer;
-use super::router::{Destinations, Router};
+use super::router::{Destinations, MessageRouter};
 use super::sampler::Sampler;
 use super::wire;
 use crate::error::{RoundError, RoundResult};
@@ -29,10 +29,10 @@ const MIN_WORK_PER_THREAD: Duration = Duration::from_micros(200);
 pub struct ThreadState<S: StateSpace> {
     pub index: usize,
     pub context: S::Context,
-    pub router: Router,
+    pub router: MessageRouter,
     /// What the router has recorded in the last level.
     pub frontier: Option<Frontier>,
-    pub pacer: Pacer,
+    pub batch_sizer: BatchSizer,
     pub sampler: Sampler,
     pub findings: Findings,
     pub costs: Costs,
@@ -44,9 +44,9 @@ impl<S: StateSpace> ThreadState<S> {
         Self {
             index,
             context: space.create_context(),
-            router: Router::default(),
+            router: MessageRouter::default(),
             frontier: None,
-            pacer: Pacer::new(),
+            batch_sizer: BatchSizer::new(),
             sampler: Sampler::new(index == 0),
             costs: Costs::default(),
             task_count: 0,
@@ -57,7 +57,7 @@ impl<S: StateSpace> ThreadState<S> {
     /// Passes the messages of another member's `batch` to their shards.
     pub fn insert_batch(&mut self, batch: &[u8], destinations: &Destinations<S>) -> RoundResult {
         let (context, start) = (&mut self.context, Instant::now());
-        self.router.received += wire::tally_batch(batch);
+        self.router.received += wire::checksum_batch(batch);
         let (channel, messages) = wire::decode_batch(destinations.space, context, batch)?;
         let message_count =
             (self.router).receive_messages(channel, &messages, context, destinations)?;

@@ -11,7 +11,7 @@ use super::threads::ThreadState;
 use crate::error::RoundResult;
 use crate::search::placement::Piece;
 use crate::search::shard_map::Assignment;
-use crate::search::step::SurveyStep;
+use crate::search::step::MeasureShardsStep;
 use crate::space::{Form, StateSpace};
 use crate::store::OwnedShard;
 use crate::store::inbox::Channel;
@@ -20,14 +20,14 @@ use crate::store::inbox::Channel;
 const MAX_SAMPLE_COUNT: u64 = 1 << 16;
 
 /// Returns a shard as pieces. A core is never cut.
-pub fn survey_shard<S: StateSpace>(
+pub fn cut_shard<S: StateSpace>(
     context: &mut S::Context,
     shard: &OwnedShard<S>,
-    SurveyStep {
+    MeasureShardsStep {
         piece_size,
         first_level,
         ..
-    }: SurveyStep,
+    }: MeasureShardsStep,
     destinations: &Destinations<S>,
 ) -> RoundResult<Vec<Piece>> {
     let (space, history) = (destinations.space, &shard.states.lock().history);

@@ -134,10 +134,10 @@ fn files_of_another_run_are_ignored() {
 fn a_rebuilt_level_that_differs_from_the_log_is_an_internal_error() {
     let mut cluster = Cluster::new(&create_plain_problem(), 3);
     cluster.run_levels(SAVED_LEVEL_COUNT);
-    let LedgerEntry::Level(tally) = &mut cluster.committed[4] else {
+    let LedgerEntry::Level(count_checksum) = &mut cluster.committed[4] else {
         panic!("the ledger has several strategies");
     };
-    tally.checksum ^= 1;
+    count_checksum.checksum ^= 1;
     cluster.remove_member(0);
     let result = cluster.finish_search();
     assert!(

@@ -115,7 +115,7 @@ fn create_nodes<S: NodeSpace>(
         .map(|it| (it.block, it.sets))
         .unzip();
     (environment.host).reserve_memory(graph.extend_columns(Register::Cycles, node_count))?;
-    if !environment.is_alone {
+    if !environment.is_single_member {
         (graph.changed_nodes.insert(BitColumn::default())).extend_nodes(node_count);
     }
     if S::IS_FLAT && !(environment.space.get_problem().get_description().liveness).is_empty() {

@@ -10,7 +10,7 @@ pub trait Host<Set>: Sync {
     /// Returns the index of this member.
     fn get_member(&self) -> u32;
     /// Whether this member owns every node.
-    fn is_alone(&self) -> bool;
+    fn is_single_member(&self) -> bool;
     /// Returns the member that owns each of the concatenated `cores`. All members agree, in every
     /// round.
     fn find_owners(&self, cores: &[u64]) -> Vec<u32>;

@@ -54,7 +54,7 @@ struct Environment<'a, S: NodeSpace> {
     space: &'a S,
     host: &'a dyn Host<S::Set>,
     member: u32,
-    is_alone: bool,
+    is_single_member: bool,
     word_count: usize,
 }
 
@@ -99,7 +99,7 @@ impl<'a, S: NodeSpace> Environment<'a, S> {
 
     /// Returns nothing if this member is alone.
     fn find_owners(&self, cores: &[u64]) -> Vec<u32> {
-        match self.is_alone {
+        match self.is_single_member {
             true => Vec::new(),
             false => self.host.find_owners(cores),
         }
@@ -171,7 +171,7 @@ impl<S: NodeSpace> Member<S> {
             space: &*space,
             host,
             member: host.get_member(),
-            is_alone: host.is_alone(),
+            is_single_member: host.is_single_member(),
             word_count: space.get_problem().get_description().word_count,
         };
         if let [Operation::Link] = operations {

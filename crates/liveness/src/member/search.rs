@@ -60,7 +60,7 @@ fn route_states<S: NodeSpace>(
     entries: &Entries<S::Set>,
     is_sent: bool,
 ) -> Result {
-    if round.is_alone {
+    if round.is_single_member {
         return receive_states(worker, round, &entries.cores, &entries.sets);
     }
     let (mut own, cores) = (

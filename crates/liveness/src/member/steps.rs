@@ -13,7 +13,7 @@ use crate::{NodeSpace, Result};
 pub const ALL_GOALS: u8 = u8::MAX;
 
 #[derive(Clone, Copy)]
-pub struct Step {
+pub struct BlockStep {
     /// The index of the source in [`BlockSteps::sources`].
     source: u32,
     /// The index of the target in [`BlockSteps::cores`] and [`BlockSteps::owners`].
@@ -28,7 +28,7 @@ pub struct BlockSteps {
     /// Ascending nodes.
     pub sources: Vec<u32>,
     /// Sorted by source.
-    pub steps: Vec<Step>,
+    pub steps: Vec<BlockStep>,
     /// The index of each source's first step, and the step count.
     offsets: Vec<u32>,
     cores: Vec<u64>,
@@ -52,7 +52,7 @@ impl BlockSteps {
             &entries.cores,
             &entries.sets,
             |source, core, label, usage| {
-                unsorted.push(Step {
+                unsorted.push(BlockStep {
                     source: source as u32,
                     core: unsorted.len() as u32,
                     label,
@@ -80,13 +80,13 @@ impl BlockSteps {
     }
 
     #[inline]
-    pub fn get_core(&self, step: &Step) -> &[u64] {
+    pub fn get_core(&self, step: &BlockStep) -> &[u64] {
         &self.cores[step.core as usize * self.word_count..][..self.word_count]
     }
 
     /// Returns `None` if this member is alone.
     #[inline]
-    pub fn get_owner(&self, step: &Step) -> Option<u32> {
+    pub fn get_owner(&self, step: &BlockStep) -> Option<u32> {
         self.owners.get(step.core as usize).copied()
     }
 
@@ -122,7 +122,7 @@ impl BlockSteps {
     pub fn inherit_goals<S: NodeSpace>(&mut self, round: Round<S>) -> Result {
         let reached_goals = &round.graph.reached_goals;
         let has_all_goals = |node: u32| reached_goals[node as usize].load(Relaxed) == ALL_GOALS;
-        let inherit = |sources: &[u32], step: &Step| {
+        let inherit = |sources: &[u32], step: &BlockStep| {
             let goals = &reached_goals[sources[step.source as usize] as usize];
             let inherited =
                 (reached_goals.get(step.target as usize)).map_or(0, |it| it.load(Relaxed));

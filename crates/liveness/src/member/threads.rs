@@ -158,9 +158,9 @@ impl<S: NodeSpace> Threads<S> {
             max_task_nanos: 0.into(),
         };
         while *queue.next_task.get_mut() < task_count {
-            let is_alone = self.workers.len() == 1 || task_count == 1;
-            if is_alone || self.task_duration < MIN_PARALLEL_WORK {
-                let deadline = (!is_alone).then(|| Instant::now() + MIN_PARALLEL_WORK);
+            let is_sequential = self.workers.len() == 1 || task_count == 1;
+            if is_sequential || self.task_duration < MIN_PARALLEL_WORK {
+                let deadline = (!is_sequential).then(|| Instant::now() + MIN_PARALLEL_WORK);
                 queue.run_worker(&self.workers[0], round, deadline, &run)?;
             }
             if *queue.next_task.get_mut() < task_count && !*queue.is_paused.get_mut() {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::{BitColumn, NodeSpace, Usage};
-use crate::evaluator::{PredicateEvaluator, Step, StepLabel, list_rule_labels};
+use crate::evaluator::{LabeledStep, PredicateEvaluator, StepLabel, list_rule_labels};
 use crate::operation::Steps;
 use crate::{LeastState, Problem, Result};
 
@@ -49,7 +49,7 @@ impl FlatNodes {
     }
 
     #[inline]
-    fn intern_label(&self, cache: &mut LabelIndex, step: &Step) -> u32 {
+    fn intern_label(&self, cache: &mut LabelIndex, step: &LabeledStep) -> u32 {
         if !self.has_step_predicates {
             return step.rule;
         }
@@ -79,7 +79,7 @@ impl FlatNodes {
         &self,
         evaluator: &mut PredicateEvaluator,
         states: &[u64],
-        mut visit: impl FnMut(Step),
+        mut visit: impl FnMut(LabeledStep),
     ) -> Result {
         let batches = states.chunks(BATCH_LENGTH * self.problem.get_description().word_count);
         for (index, batch) in batches.enumerate() {

@@ -42,7 +42,7 @@ impl<Set> Host<Set> for TestHost<'_, Set> {
         self.member
     }
 
-    fn is_alone(&self) -> bool {
+    fn is_single_member(&self) -> bool {
         self.cluster.inboxes.len() == 1
     }
 

@@ -6,8 +6,8 @@
 use std::sync::{Arc, Mutex};
 
 use fleetcheck_engine::{
-    Advance, EngineError, LedgerEntry, LedgerUpdate, Outbox, Participant, Progress, StealReply,
-    Summary, Tally,
+    Advance, CountChecksum, EngineError, LedgerEntry, LedgerUpdate, Outbox, Participant, Progress,
+    StealReply, Summary,
 };
 use fleetcheck_protocol::Search;
 use fleetcheck_protocol::message::{Outcome, decode_message, encode_message};
@@ -60,9 +60,9 @@ impl SyntheticWorkload {
         }
     }
 
-    fn compute_tally(&self, level: u64) -> Tally {
+    fn compute_count_checksum(&self, level: u64) -> CountChecksum {
         let (first, count) = (level * self.chunks_per_level, self.chunks_per_level);
-        Tally {
+        CountChecksum {
             count: count.into(),
             checksum: sum_squares(first + count) - sum_squares(first),
         }
@@ -75,13 +75,13 @@ fn sum_squares(end: u64) -> u128 {
     (2 * end.pow(3) + end - 3 * end.pow(2)) / 6
 }
 
-fn add_tally(sum: &mut Tally, tally: Tally) {
-    sum.count = sum.count.wrapping_add(tally.count);
-    sum.checksum = sum.checksum.wrapping_add(tally.checksum);
+fn add_count_checksum(sum: &mut CountChecksum, count_checksum: CountChecksum) {
+    sum.count = sum.count.wrapping_add(count_checksum.count);
+    sum.checksum = sum.checksum.wrapping_add(count_checksum.checksum);
 }
 
-fn create_tally(chunk: u64) -> Tally {
-    Tally {
+fn create_count_checksum(chunk: u64) -> CountChecksum {
+    CountChecksum {
         count: 1,
         checksum: u128::from(chunk).pow(2),
     }
@@ -117,7 +117,7 @@ struct State {
     /// `None` until `run_round`.
     queue: Option<Vec<u64>>,
     /// The batches of the previous, the current and the next round.
-    received: [Tally; 3],
+    received: [CountChecksum; 3],
     work_units: u32,
     is_leaving: bool,
 }
@@ -132,7 +132,7 @@ impl SyntheticSearch {
         state.work_units += 1;
         let destination = (chunk.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % state.member_count;
         if destination == state.member {
-            return add_tally(&mut state.received[1], create_tally(chunk));
+            return add_count_checksum(&mut state.received[1], create_count_checksum(chunk));
         }
         let mut batch = encode_message(&chunk);
         batch.resize(self.workload.batch_bytes, 0);
@@ -204,9 +204,9 @@ impl Participant for SyntheticSearch {
             "round {round} is closed or too far ahead"
         );
         let index = (round + 1 - state.round) as usize;
-        add_tally(
+        add_count_checksum(
             &mut state.received[index],
-            create_tally(decode_value(&batch)?),
+            create_count_checksum(decode_value(&batch)?),
         );
         Ok(())
     }
@@ -243,9 +243,9 @@ impl Participant for SyntheticSearch {
     }
 
     fn merge_reports(&self, reports: &[Vec<u8>]) -> Result<Vec<u8>, EngineError> {
-        let mut sum = Tally::default();
+        let mut sum = CountChecksum::default();
         for report in reports {
-            add_tally(&mut sum, decode_value(report)?);
+            add_count_checksum(&mut sum, decode_value(report)?);
         }
         Ok(encode_message(&sum))
     }
@@ -253,13 +253,17 @@ impl Participant for SyntheticSearch {
     fn advance_round(&self, merged_report: &[u8]) -> Result<Advance, EngineError> {
         let mut state = self.state.lock().unwrap();
         let (round, level) = (state.round, state.first_level + state.round);
-        state.received = [state.received[1], state.received[2], Tally::default()];
+        state.received = [
+            state.received[1],
+            state.received[2],
+            CountChecksum::default(),
+        ];
         (state.round, state.queue) = (round + 1, None);
         if round == 0 {
             return Ok(Advance::Continue(LedgerUpdate::default()));
         }
-        let received: Tally = decode_value(merged_report)?;
-        if received != self.workload.compute_tally(level - 1) {
+        let received: CountChecksum = decode_value(merged_report)?;
+        if received != self.workload.compute_count_checksum(level - 1) {
             return Err(EngineError::Internal(format!(
                 "level {} does not balance",
                 level - 1

@@ -1,4 +1,4 @@
-//! Scans a table for the tally of its keys, and the count and digest of their concrete states.
+//! Scans a table for the count and checksum of its keys, and the count and digest of their concrete states.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -12,15 +12,15 @@ use super::projection::Projection;
 use super::table::StateTable;
 use crate::search::report::AuditReport;
 use crate::space::CompiledProblem;
-use crate::{EngineError, Tally};
+use crate::{CountChecksum, EngineError};
 
 /// The digest of a smaller table is computed from its states.
 const MIN_TABULATED_KEY_COUNT: usize = 1 << 12;
 
-/// Returns the tally of the states with `hashes`.
-pub fn tally_hashes(hashes: &[u64]) -> Tally {
+/// Returns the count and checksum of the states with `hashes`.
+pub fn checksum_hashes(hashes: &[u64]) -> CountChecksum {
     let sum = hashes.iter().map(|&hash| u128::from(hash)).sum();
-    Tally {
+    CountChecksum {
         count: hashes.len() as u128,
         checksum: scale_checksum(1, sum),
     }
@@ -63,9 +63,9 @@ impl Auditor {
                 return ControlFlow::Break(());
             }
             codec.hash_keys(keys, hashes);
-            report.stored += tally_hashes(hashes);
+            report.stored += checksum_hashes(hashes);
             if let Some(checksum) = terms.and_then(|terms| terms.compute_checksum(keys)) {
-                report.concrete += Tally {
+                report.concrete += CountChecksum {
                     count: hashes.len() as u128,
                     checksum,
                 };
@@ -76,11 +76,11 @@ impl Auditor {
                 stored.resize(keys.get_row_count() * word_count, 0);
                 codec.decode_keys(keys, Rows::new(stored, word_count));
                 report.concrete += match expander.compute_checksum(stored) {
-                    Some(checksum) => Tally {
+                    Some(checksum) => CountChecksum {
                         count: keys.get_row_count() as u128,
                         checksum,
                     },
-                    None => self.tally_orbits(Rows::new(stored, word_count)),
+                    None => self.checksum_orbits(Rows::new(stored, word_count)),
                 };
             }
             ControlFlow::Continue(())
@@ -104,22 +104,22 @@ impl Auditor {
         }
     }
 
-    /// Returns the tally of the orbits of `stored`, without the constant words.
-    fn tally_orbits(&self, stored: Rows<&[u64]>) -> Tally {
+    /// Returns the count and checksum of the orbits of `stored`, without the constant words.
+    fn checksum_orbits(&self, stored: Rows<&[u64]>) -> CountChecksum {
         let mut compute_term = self.create_term_function();
         let mut state =
             (self.projection.as_ref()).map_or(Vec::new(), |projection| projection.template.clone());
-        let tally_orbit = |stored| {
+        let checksum_orbit = |stored| {
             let checksum = compute_term(stored);
             let count = match (&self.compiled.canonicalizer, &self.projection) {
-                (None, _) => return Tally { count: 1, checksum },
+                (None, _) => return CountChecksum { count: 1, checksum },
                 (Some(canonicalizer), None) => canonicalizer.count_orbit(stored),
                 (Some(canonicalizer), Some(projection)) => {
                     projection.embed_states(stored, &mut state);
                     canonicalizer.count_orbit(&state)
                 }
             };
-            Tally {
+            CountChecksum {
                 count,
                 checksum: scale_checksum(checksum, count),
             }
@@ -127,7 +127,7 @@ impl Auditor {
         stored
             .words
             .chunks_exact(stored.stride)
-            .map(tally_orbit)
+            .map(checksum_orbit)
             .sum()
     }
 

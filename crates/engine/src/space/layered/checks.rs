@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use fleetcheck_liveness::LeastState;
 use fleetcheck_sets::{Predicate, SetContext, SetId};
 
-use super::{Context, LayeredSpace};
+use super::{LayeredContext, LayeredSpace};
 use crate::error::{RoundResult, ensure};
 use crate::search::findings::{Candidate, Findings, Priority, keep_least};
 use crate::space::Visit;
@@ -74,7 +74,7 @@ impl LayeredSpace {
     #[cold]
     pub(super) fn record_violation(
         &self,
-        context: &mut Context,
+        context: &mut LayeredContext,
         (core, mut violations): (&[u64], SetId),
         visit: Visit,
         findings: &mut Findings,
@@ -138,7 +138,7 @@ impl LayeredSpace {
     /// Returns the violation of `state` by native code, which must have `priority`.
     fn confirm_violation(
         &self,
-        context: &mut Context,
+        context: &mut LayeredContext,
         state: &[u64],
         priority: Priority,
         visit: Visit,
@@ -155,7 +155,7 @@ impl LayeredSpace {
     /// Returns the violation and the concrete successors of `state`, by native code.
     fn evaluate_state(
         &self,
-        context: &mut Context,
+        context: &mut LayeredContext,
         state: &[u64],
         visit: Visit,
     ) -> RoundResult<(Option<Candidate>, Vec<u64>)> {
@@ -176,7 +176,7 @@ impl LayeredSpace {
     /// least these for all of `set`.
     pub(super) fn compare_sample(
         &self,
-        context: &mut Context,
+        context: &mut LayeredContext,
         (core, set): (&[u64], SetId),
         visit: Visit,
         seed: u64,

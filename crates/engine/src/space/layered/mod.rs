@@ -24,7 +24,7 @@ use crate::error::{RoundResult, ensure};
 use crate::search::findings::{Findings, Statistics};
 use crate::search::report::AuditReport;
 use crate::search::weight::Weight;
-use crate::{MemoryLease, SearchOrder, Tally};
+use crate::{CountChecksum, MemoryLease, SearchOrder};
 
 pub struct LayeredSpace {
     compiled: Arc<CompiledProblem>,
@@ -35,7 +35,7 @@ pub struct LayeredSpace {
     group_order: u128,
 }
 
-pub struct Context {
+pub struct LayeredContext {
     sets: SetContext,
     /// Created for the first violation or sample.
     evaluator: Option<BatchEvaluator>,
@@ -44,7 +44,7 @@ pub struct Context {
     audited: Vec<u64>,
 }
 
-impl Context {
+impl LayeredContext {
     fn get_evaluator(&mut self, compiled: &Arc<CompiledProblem>) -> &mut BatchEvaluator {
         self.evaluator
             .get_or_insert_with(|| BatchEvaluator::new(compiled, false))
@@ -124,7 +124,7 @@ impl LayeredSpace {
 }
 
 impl StateSpace for LayeredSpace {
-    type Context = Context;
+    type Context = LayeredContext;
     type Table = CoreTable;
     type Set = SetId;
     type Nodes = LayeredNodes;
@@ -136,8 +136,8 @@ impl StateSpace for LayeredSpace {
         &self.compiled
     }
 
-    fn create_context(&self) -> Context {
-        Context {
+    fn create_context(&self) -> LayeredContext {
+        LayeredContext {
             sets: self.sets.create_context(),
             evaluator: None,
             entry: Vec::new(),
@@ -155,13 +155,13 @@ impl StateSpace for LayeredSpace {
     }
 
     #[inline]
-    fn hash_cores(&self, _: &mut Context, entries: &[u64], hashes: &mut Vec<u64>) {
+    fn hash_cores(&self, _: &mut LayeredContext, entries: &[u64], hashes: &mut Vec<u64>) {
         let entries = entries.chunks_exact(self.get_entry_length());
         hashes.clear();
         hashes.extend(entries.map(|entry| hash_core(split_entry(entry).0)));
     }
 
-    fn create_entry(&self, context: &mut Context, state: &[u64]) -> RoundResult<Vec<u64>> {
+    fn create_entry(&self, context: &mut LayeredContext, state: &[u64]) -> RoundResult<Vec<u64>> {
         let mut entry = Vec::new();
         push_entry(
             &mut entry,
@@ -171,19 +171,23 @@ impl StateSpace for LayeredSpace {
         Ok(entry)
     }
 
-    fn tally_entries(&self, context: &mut Context, entries: &[u64]) -> RoundResult<Tally> {
-        let tallies = self.iterate_entries(entries).map(|(core, set)| {
-            Ok(Tally {
+    fn checksum_entries(
+        &self,
+        context: &mut LayeredContext,
+        entries: &[u64],
+    ) -> RoundResult<CountChecksum> {
+        let count_checksums = self.iterate_entries(entries).map(|(core, set)| {
+            Ok(CountChecksum {
                 count: context.sets.count_states(set)?,
                 checksum: context.sets.compute_checksum(core, set)?,
             })
         });
-        tallies.sum()
+        count_checksums.sum()
     }
 
     fn expand_entries(
         &self,
-        context: &mut Context,
+        context: &mut LayeredContext,
         entries: &[u64],
         visit: Visit,
         _: super::Form,
@@ -212,16 +216,16 @@ impl StateSpace for LayeredSpace {
 
     fn count_entries(
         &self,
-        context: &mut Context,
+        context: &mut LayeredContext,
         entries: &[u64],
-        tally: Tally,
+        count_checksum: CountChecksum,
         visit: Visit,
         findings: &mut Findings,
     ) -> RoundResult {
         let needs_orbits = self.group_order > 1 && self.order == SearchOrder::Levels;
         if self.counts_in_audit() && !needs_orbits {
             // Under symmetry this is a lower bound, until the audit.
-            findings.state_weight += tally.count;
+            findings.state_weight += count_checksum.count;
         } else {
             let is_expanded = visit.is_expanded && !self.counts_in_audit();
             findings.drain_from(&mut self.compute_findings(
@@ -236,7 +240,7 @@ impl StateSpace for LayeredSpace {
 
     fn select_sample(
         &self,
-        context: &mut Context,
+        context: &mut LayeredContext,
         entry: &[u64],
         visit: Visit,
         seed: u64,
@@ -246,7 +250,7 @@ impl StateSpace for LayeredSpace {
 
     fn find_predecessor(
         &self,
-        context: &mut Context,
+        context: &mut LayeredContext,
         entries: &[u64],
         target: &[u64],
         least: &Mutex<LeastState>,
@@ -266,7 +270,11 @@ impl StateSpace for LayeredSpace {
         Ok(())
     }
 
-    fn has_shallow_violation(&self, context: &mut Context, time: Duration) -> RoundResult<bool> {
+    fn has_shallow_violation(
+        &self,
+        context: &mut LayeredContext,
+        time: Duration,
+    ) -> RoundResult<bool> {
         self.search_levels(context, time)
     }
 
@@ -280,14 +288,18 @@ impl StateSpace for LayeredSpace {
 
     fn insert_entries(
         &self,
-        context: &mut Context,
+        context: &mut LayeredContext,
         table: &mut CoreTable,
         entries: &[u64],
     ) -> RoundResult {
         Ok(table.insert_entries(&mut context.sets, entries)?)
     }
 
-    fn prepare_level(&self, context: &mut Context, table: &mut CoreTable) -> RoundResult<bool> {
+    fn prepare_level(
+        &self,
+        context: &mut LayeredContext,
+        table: &mut CoreTable,
+    ) -> RoundResult<bool> {
         while self.order == SearchOrder::Closure && table.close_next_core(&mut context.sets)? {
             if self.should_collect_garbage() {
                 return Ok(false);
@@ -298,7 +310,7 @@ impl StateSpace for LayeredSpace {
 
     fn close_level(
         &self,
-        context: &mut Context,
+        context: &mut LayeredContext,
         table: &mut CoreTable,
         is_complete: bool,
     ) -> RoundResult<Vec<u64>> {
@@ -315,21 +327,25 @@ impl StateSpace for LayeredSpace {
         Ok(entries)
     }
 
-    fn discard_open_level(&self, _: &mut Context, table: &mut CoreTable) {
+    fn discard_open_level(&self, _: &mut LayeredContext, table: &mut CoreTable) {
         table.discard_open_level();
     }
 
     fn remove_entries(
         &self,
-        context: &mut Context,
+        context: &mut LayeredContext,
         table: &mut CoreTable,
         entries: &[u64],
     ) -> RoundResult {
         Ok(table.remove_entries(&mut context.sets, entries)?)
     }
 
-    fn audit_table(&self, context: &mut Context, table: &CoreTable) -> RoundResult<AuditReport> {
-        let stored = self.tally_entries(context, table.get_entries())?;
+    fn audit_table(
+        &self,
+        context: &mut LayeredContext,
+        table: &CoreTable,
+    ) -> RoundResult<AuditReport> {
+        let stored = self.checksum_entries(context, table.get_entries())?;
         if self.counts_in_audit() {
             context.audited.extend(table.get_entries());
         }
@@ -342,7 +358,7 @@ impl StateSpace for LayeredSpace {
 
     fn take_audit_findings(
         &self,
-        context: &mut Context,
+        context: &mut LayeredContext,
         is_complete: bool,
         has_violation: bool,
     ) -> RoundResult<Option<Findings>> {
@@ -354,7 +370,7 @@ impl StateSpace for LayeredSpace {
 
     fn encode_entries(
         &self,
-        context: &mut Context,
+        context: &mut LayeredContext,
         entries: &[u64],
         bytes: &mut Vec<u8>,
     ) -> RoundResult {
@@ -363,7 +379,7 @@ impl StateSpace for LayeredSpace {
 
     fn decode_entries(
         &self,
-        context: &mut Context,
+        context: &mut LayeredContext,
         bytes: &[u8],
         entries: &mut Vec<u64>,
     ) -> RoundResult {
@@ -374,13 +390,17 @@ impl StateSpace for LayeredSpace {
         })
     }
 
-    fn encode_table(&self, context: &mut Context, table: &CoreTable) -> RoundResult<Vec<u8>> {
+    fn encode_table(
+        &self,
+        context: &mut LayeredContext,
+        table: &CoreTable,
+    ) -> RoundResult<Vec<u8>> {
         let mut bytes = Vec::new();
         self.encode_entries(context, table.get_entries(), &mut bytes)?;
         Ok(bytes)
     }
 
-    fn decode_table(&self, context: &mut Context, bytes: &[u8]) -> RoundResult<CoreTable> {
+    fn decode_table(&self, context: &mut LayeredContext, bytes: &[u8]) -> RoundResult<CoreTable> {
         let mut table = self.create_table();
         codec::decode_sets(&mut context.sets, &self.core_mask, bytes, |core, set| {
             table.add_core(core, set);
@@ -389,7 +409,7 @@ impl StateSpace for LayeredSpace {
         Ok(table)
     }
 
-    fn unpack_cores(&self, _: &mut Context, entries: &[u64], cores: &mut Vec<u64>) {
+    fn unpack_cores(&self, _: &mut LayeredContext, entries: &[u64], cores: &mut Vec<u64>) {
         cores.extend(self.iterate_entries(entries).flat_map(|(core, _)| core));
     }
 

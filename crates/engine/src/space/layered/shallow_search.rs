@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use fleetcheck_model::Outcome;
 
 use super::table::push_entry;
-use super::{Context, LayeredSpace};
+use super::{LayeredContext, LayeredSpace};
 use crate::error::RoundResult;
 use crate::space::{StateSpace, Visit};
 
@@ -15,7 +15,11 @@ const WORK_PER_SECOND: f64 = 5e5;
 impl LayeredSpace {
     /// Gives up after `time`, but not before the work that an idle machine does in that time, so that load
     /// does not reduce its depth. It also gives up when garbage should be collected, which would not keep its sets.
-    pub(super) fn search_levels(&self, context: &mut Context, time: Duration) -> RoundResult<bool> {
+    pub(super) fn search_levels(
+        &self,
+        context: &mut LayeredContext,
+        time: Duration,
+    ) -> RoundResult<bool> {
         let deadline = Instant::now() + time;
         let min_work = context.sets.get_work() + (time.as_secs_f64() * WORK_PER_SECOND) as u64;
         let should_stop =

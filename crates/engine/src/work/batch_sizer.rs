@@ -8,14 +8,14 @@ use crate::space::StateSpace;
 const MAX_BATCH_LENGTH: usize = 256;
 const TARGET_BATCH_TIME: Duration = Duration::from_millis(2);
 
-pub struct Pacer {
+pub struct BatchSizer {
     /// The number of entries in the thread's next batch.
     length: usize,
     /// The duration of all its batches.
     pub busy_time: Duration,
 }
 
-impl Pacer {
+impl BatchSizer {
     pub fn new() -> Self {
         Self {
             length: 1,

@@ -14,7 +14,7 @@ use crate::{Job, JobError};
 /// The states that a flat search finds before it tries sets, by [`SetLayout`].
 const MIN_SAMPLED_STATE_COUNT: u128 = 20_000;
 const MIN_UNSAMPLED_STATE_COUNT: u128 = 100_000;
-/// The latter layout needs a long pilot, and its rules many versions.
+/// The latter layout needs a long overflow search, and its rules many versions.
 const MIN_UNSAMPLED_BUDGET_MILLIS: u64 = 650;
 /// The prediction of unsampled values cannot be interrupted.
 const MIN_UNSAMPLED_FREE_BYTES: u64 = 32 << 20;

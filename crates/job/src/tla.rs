@@ -11,7 +11,7 @@ use fleetcheck_model::{FailureId, Instance, multiply_checksums};
 use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
 use fleetcheck_tla::{Diagnostic, ErrorKind, SearchCounts};
 use fleetcheck_tla_model::{
-    LoweredSpecification, LoweringOptions, SurveyCache, is_print_sampled, lower_specification,
+    LoweredSpecification, LoweringOptions, SampleCache, is_print_sampled, lower_specification,
 };
 
 /// See [`LoweringOptions::warmup_row_count`], and `journal/design/transition-tables.md` for the measurements.
@@ -19,14 +19,14 @@ const WARMUP_ROW_COUNT: u64 = 1 << 14;
 
 pub(crate) struct TlaSource {
     checked: Arc<CheckedSpecification>,
-    survey_cache: Arc<SurveyCache>,
+    sample_cache: Arc<SampleCache>,
 }
 
 impl TlaSource {
     pub fn new(checked: CheckedSpecification) -> Self {
         Self {
             checked: checked.into(),
-            survey_cache: Arc::default(),
+            sample_cache: Arc::default(),
         }
     }
 }
@@ -99,8 +99,8 @@ impl SourceModel for TlaSource {
             uses_symmetry: request.uses_symmetry,
             layout_hint: request.layout_hint.clone().unwrap_or_default(),
             warmup_row_count: WARMUP_ROW_COUNT,
-            skips_pilot: !request.is_for_sets,
-            survey_cache: self.survey_cache.clone(),
+            skips_overflow_search: !request.is_for_sets,
+            sample_cache: self.sample_cache.clone(),
             throttle: request.throttle.clone(),
             stop: stop.clone(),
             ..LoweringOptions::default()

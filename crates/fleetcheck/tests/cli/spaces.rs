@@ -75,7 +75,7 @@ fn a_search_on_sets_shows_its_progress_and_what_holds_when_it_is_stopped() {
     );
 }
 
-/// No pilot reaches the one state that sets `phase`, which then needs a wider layout.
+/// No overflow search reaches the one state that sets `phase`, which then needs a wider layout.
 #[test]
 fn learned_sets_widen_their_layout_for_a_late_value() {
     let sandbox = Sandbox::new("");

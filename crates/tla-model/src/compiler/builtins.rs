@@ -5,9 +5,9 @@ use itertools::Itertools;
 
 use super::Compiler;
 use super::environment::{Binding, Context, Entries, Environment, Operator};
-use super::nodes::{create_builtin, create_node};
 use super::operators::{compile_domain, find_recursive_bounds};
 use super::subscripts::{create_changed, create_possible_change, create_unchanged};
+use crate::code::nodes::{create_builtin, create_node};
 use crate::code::{Code, NodeKind};
 
 pub(super) fn compile_builtin<'a>(

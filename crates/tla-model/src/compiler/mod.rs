@@ -3,7 +3,6 @@
 mod builtins;
 mod dependencies;
 mod environment;
-pub mod nodes;
 mod operators;
 mod subscripts;
 mod usages;
@@ -13,12 +12,12 @@ use fleetcheck_tla::{
 };
 use itertools::Itertools;
 
+use crate::code::nodes::{create_builtin, create_constant, create_node, finish_node};
 use crate::code::{Code, Facts, NodeKind, Register, Routines, Update};
 use crate::fault::grow_stack;
 use crate::value::{Kind, Store, Value, import_value};
 use dependencies::DependencyTable;
 use environment::{Binding, Context, Entries, Environment};
-use nodes::{create_builtin, create_constant, create_node, finish_node};
 use operators::OperatorTable;
 use usages::UsageTable;
 

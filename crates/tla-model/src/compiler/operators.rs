@@ -11,8 +11,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Compiler;
 use super::environment::{Binding, Context, DeferredExpressions, Entries, Environment, Operator};
-use super::nodes::{create_cached, create_constant, create_node, finish_node, may_be_infinite};
 use super::usages::Usage;
+use crate::code::nodes::{
+    create_cached, create_constant, create_node, finish_node, may_be_infinite,
+};
 use crate::code::{Code, Facts, Function, NodeKind, Register};
 use crate::fault::grow_stack;
 use crate::value::Value;

@@ -2,7 +2,7 @@
 
 use fleetcheck_tla::Builtin;
 
-use super::nodes::{create_builtin, create_node, remove_caches};
+use crate::code::nodes::{create_builtin, create_node, remove_caches};
 use crate::code::{Code, NodeKind};
 use crate::value::Store;
 

@@ -2,6 +2,7 @@
 
 pub mod actions;
 mod application;
+mod asymmetries;
 mod binders;
 pub mod branches;
 mod builtins;
@@ -19,8 +20,8 @@ mod text;
 mod universal;
 mod validation;
 
+pub use asymmetries::Asymmetries;
 pub use handlers::select_handler;
-pub use paths::AccessPath;
 pub use speculation::OptimizationSet;
 
 use std::sync::Arc;
@@ -33,7 +34,6 @@ use crate::fault::{Fallible, Fault, require};
 use crate::layout::Dictionary;
 use crate::lazy::StateReader;
 use crate::memo::{Stamp, StepBuilder};
-use crate::symmetry::Asymmetries;
 use crate::value::{Store, Value, copy_value, sets};
 use speculation::{Budget, Optimization};
 

@@ -1,57 +1,12 @@
-//! Evaluates a chain of applications such as `log[server][index].term` without visiting its nodes.
-
-use fleetcheck_tla::Builtin;
+//! Evaluates an [`AccessPath`].
 
 use super::Evaluator;
 use super::application::read_item;
-use crate::code::NodeKind;
+use crate::code::access_path::{AccessPath, MAX_OPERAND_COUNT, Operand};
 use crate::fault::Fallible;
 use crate::value::Value;
 
-const MAX_OPERAND_COUNT: usize = 5;
-
-#[derive(Clone, Copy)]
-enum Operand {
-    Constant(Value),
-    Local(u32),
-    Variable(u32),
-}
-
-impl Operand {
-    fn from_kind(kind: &NodeKind) -> Option<Self> {
-        match *kind {
-            NodeKind::Constant(value) => Some(Self::Constant(value)),
-            NodeKind::Local(register) => Some(Self::Local(register as u32)),
-            NodeKind::Variable(variable) => Some(Self::Variable(variable as u32)),
-            _ => None,
-        }
-    }
-}
-
-/// A function, and the keys that are applied to it in turn.
-#[derive(Clone, Copy)]
-pub struct AccessPath {
-    operands: [Operand; MAX_OPERAND_COUNT],
-    length: usize,
-}
-
 impl AccessPath {
-    pub fn from_kind(kind: &NodeKind) -> Option<Self> {
-        let NodeKind::Builtin(Builtin::Apply, nodes) = kind else {
-            return None;
-        };
-        let mut path = match nodes[0].access_path {
-            Some(path) => path,
-            None => Self {
-                operands: [Operand::from_kind(&nodes[0].kind)?; MAX_OPERAND_COUNT],
-                length: 1,
-            },
-        };
-        *path.operands.get_mut(path.length)? = Operand::from_kind(&nodes[1].kind)?;
-        path.length += 1;
-        Some(path)
-    }
-
     /// Returns `None`, and reads nothing, if an operand is unassigned or passed by name.
     #[inline(always)]
     pub(super) fn evaluate(&self, evaluator: &mut Evaluator) -> Option<Fallible<Value>> {

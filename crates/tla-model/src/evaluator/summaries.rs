@@ -8,8 +8,8 @@ use fleetcheck_tla::Binder;
 
 use super::Evaluator;
 use super::branches::run_branch;
+use crate::code::nodes::list_operands;
 use crate::code::{Node, NodeKind, Register};
-use crate::compiler::nodes::list_operands;
 use crate::fault::{Fallible, Fault};
 use crate::lazy::projection::find_projected_shape;
 use crate::memo::{FAILED_SUMMARY, Query};

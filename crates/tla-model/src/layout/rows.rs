@@ -9,9 +9,8 @@ use fleetcheck_flat::specialize_constant;
 
 use super::escapes::write_escape;
 use super::{Bits, Escape, ValueCodec};
+use crate::buffer::reserve_buffer;
 use crate::fault::Fault;
-use crate::memo::Inputs;
-use crate::tables::reserve_buffer;
 
 /// An extension gets this many bits more than it needs.
 const SPARE_WIDTH: u32 = 4;
@@ -268,22 +267,6 @@ impl RowLayout {
                 codec
                     .store
                     .prefetch_items(codes.map(|code| dictionary.get_value(code)));
-            }
-        }
-    }
-
-    /// Makes the first of `rows` the state of `inputs`, and a second one its successor.
-    #[inline]
-    pub fn load_inputs(&self, rows: &[u64], inputs: &mut Inputs) {
-        for side in 0..=usize::from(rows.len() > self.word_count) {
-            let row = &rows[side * self.word_count..];
-            let words = &mut inputs.words[side * self.row_words.len()..];
-            for (&word, &value) in self.state_words.iter().zip(row) {
-                words[word] = value;
-            }
-            let codes = &mut inputs.local_codes[side * self.slots.len()..];
-            for &slot in &self.extended_slots {
-                codes[slot as usize] = self.slots[slot as usize].get_code(row);
             }
         }
     }

@@ -1,6 +1,7 @@
 //! Records the decision trees from which a search on sets derives its rules.
 
 mod export;
+pub mod novelty;
 mod reached;
 mod speculation;
 
@@ -16,9 +17,9 @@ use self::speculation::{CutOff, Speculator};
 use crate::fault::{Fallible, Fault};
 use crate::layout::ShapeKind;
 use crate::memo::Stop;
-use crate::novelty::Frontier;
 use crate::system::System;
 use crate::tasks::TaskRunner;
+use novelty::Frontier;
 
 /// A call explores other states than its own until this many in a row teach nothing, or until it
 /// has done this much work, in evaluated nodes and tree traversals.

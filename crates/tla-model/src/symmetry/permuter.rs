@@ -9,8 +9,9 @@ use std::sync::Arc;
 use fleetcheck_flat::{prefetch_element, specialize_constant};
 
 use super::maps::PermutationMaps;
+use crate::buffer::reserve_buffer;
 use crate::layout::{Halt, RowLayout, ValueCodec};
-use crate::tables::{Batch, Lookups, MaskedTable, reserve_buffer};
+use crate::tables::{Batch, Lookups, MaskedTable};
 use crate::value::functions::permute_value;
 
 /// A chunk begins with at most this many bits of a state.

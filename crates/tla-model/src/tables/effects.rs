@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::items::Item;
 use super::{Batch, Firing, TableContext};
+use crate::buffer::reserve_buffer;
 use crate::fault::Fault;
 use crate::layout::{Halt, RowLayout};
 use crate::memo::{Step, UpdateCache};
@@ -144,7 +145,7 @@ impl TableContext<'_> {
         rows: &mut [u64],
     ) -> Result<Vec<(usize, Fault)>, Halt> {
         let mut buffer = std::mem::take(&mut self.effects.special_indexes);
-        let indexes = super::reserve_buffer(&mut buffer, firings.len());
+        let indexes = reserve_buffer(&mut buffer, firings.len());
         let (effects, stride) = (&*self.effects, sources.stride);
         let count = run_vectorized(
             #[inline(always)]

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use super::planted::PlantedFault;
-use super::{Comparability, MaskedTable};
-use crate::layout::{Bits, RowLayout, ValueCodec};
+use super::MaskedTable;
+use crate::layout::{Bits, Comparability, RowLayout, ValueCodec};
 use crate::memo::Tracer;
+use crate::planted::PlantedFault;
 use crate::value::Value;
 
 /// With fewer lookups per miss, or more entries, following the trees is faster.

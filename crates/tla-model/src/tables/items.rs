@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use super::learning::GroupId;
-use super::table::reserve_buffer;
+use crate::buffer::reserve_buffer;
 
 /// The value of an entry without items.
 pub const NO_ITEMS: u32 = 1;

@@ -7,12 +7,10 @@
 //!
 //! Each group is looked up for a whole batch of rows, so that the cache misses overlap.
 
-mod comparability;
 mod effects;
 mod group;
 mod items;
 mod learning;
-pub mod planted;
 mod table;
 
 use std::ops::Range;
@@ -21,11 +19,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use fleetcheck_model::announce_allocation;
 use rustc_hash::FxHashSet;
 
-pub use comparability::Comparability;
 pub use effects::Effects;
 pub use items::{Firing, Firings};
-pub use table::{Lookups, MaskedTable, reserve_buffer};
+pub use table::{Lookups, MaskedTable};
 
+use crate::buffer::reserve_buffer;
 use crate::fault::{Fallible, Fault};
 use crate::layout::{Halt, RowLayout, list_bits};
 use crate::tasks::TaskRunner;
@@ -80,7 +78,7 @@ pub struct TableContext<'a> {
 impl TableContext<'_> {
     #[inline]
     pub fn load_inputs(&mut self, row: &[u64]) {
-        (self.layout).load_inputs(row, &mut self.runner.evaluator.reader.inputs);
+        (self.runner.evaluator.reader.inputs).load_rows(self.layout, row);
     }
 
     /// Precedes the growth of buffers by `bytes`. Fails if the run is stopped, as for want of that memory.

@@ -4,6 +4,7 @@ use fleetcheck_flat::{prefetch_element, run_vectorized, specialize_constant};
 use smallvec::SmallVec;
 
 use super::Batch;
+use crate::buffer::reserve_buffer;
 
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 const TAG_MULTIPLIER: u64 = 0xd6e8_feb8_6659_fd93;
@@ -68,15 +69,6 @@ fn hash_words(tag: u32, words: impl Iterator<Item = u64>) -> u64 {
     words.fold(u64::from(tag).wrapping_mul(TAG_MULTIPLIER), |hash, word| {
         (hash.rotate_left(32) ^ word).wrapping_mul(MULTIPLIER)
     })
-}
-
-/// Returns the first `length` elements of `buffer`, which never shrinks.
-#[inline(always)]
-pub fn reserve_buffer<T: Copy + Default>(buffer: &mut Vec<T>, length: usize) -> &mut [T] {
-    if buffer.len() < length {
-        buffer.resize(length, T::default());
-    }
-    &mut buffer[..length]
 }
 
 /// Returns the value in `bucket` if that has `key`, and otherwise `other`. A table without tags needs

@@ -11,10 +11,10 @@ use rustc_hash::FxHashMap;
 use super::late_guards::find_guarded_part;
 use super::signature::SignatureWriter;
 use super::{TemporalChecks, add_predicate};
+use crate::code::Rule;
+use crate::code::nodes::{create_builtin, create_constant, create_node, remove_caches};
 use crate::code::{Code, Node, NodeKind};
 use crate::compiler::Compiler;
-use crate::compiler::nodes::{create_builtin, create_constant, create_node, remove_caches};
-use crate::system::Rule;
 use crate::value::Value;
 
 /// A `WF_v(A)` or `SF_v(A)`.

@@ -1,14 +1,14 @@
 //! Finds the disjuncts of an action that have a *late guard*: a conjunct that may be false after an assignment.
 //!
-//! No successor has the value of such an assignment, so [`crate::mixed_kinds`] cannot compare it with other steps.
+//! No successor has the value of such an assignment, so [`crate::expansion::mixed_kinds`] cannot compare it with other steps.
 
 use std::sync::Arc;
 
 use fleetcheck_tla::{Binder, Builtin};
 use rustc_hash::FxHashMap;
 
+use crate::code::nodes::{create_builtin, remove_caches};
 use crate::code::{Code, Node, NodeKind};
-use crate::compiler::nodes::{create_builtin, remove_caches};
 use crate::fault::grow_stack;
 use crate::value::Value;
 

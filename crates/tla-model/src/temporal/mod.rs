@@ -13,9 +13,9 @@ use itertools::Itertools;
 use self::fairness::FairAction;
 use self::normal_form::{Formula, list_patterns};
 use self::pattern::MAX_PATTERN_COUNT;
+use crate::code::nodes::create_builtin;
 use crate::code::{Closure, Code};
 use crate::compiler::Compiler;
-use crate::compiler::nodes::create_builtin;
 
 /// Both lists of predicates begin with those of the temporal formulas, in the interpreter's order.
 #[derive(Default)]

@@ -211,7 +211,7 @@ impl SignatureWriter {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::compiler::nodes::{create_builtin, create_node};
+    use crate::code::nodes::{create_builtin, create_node};
 
     fn create_local(register: Register) -> Code {
         create_node(NodeKind::Local(register))

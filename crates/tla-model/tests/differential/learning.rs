@@ -250,14 +250,14 @@ const COUNTERS: &str = r"---- MODULE Random ----
 fn a_closed_layout_holds_long_counters_and_is_equal_with_cached_samples() {
     let specification = load_specification(COUNTERS, "INIT Init NEXT Next");
     let options = LoweringOptions::default();
-    let encode_last_state = |skips_pilot| {
+    let encode_last_state = |skips_overflow_search| {
         let options = LoweringOptions {
-            skips_pilot,
+            skips_overflow_search,
             ..options.clone()
         };
         let lowered =
             lower_specification(&specification, &options, &|_| Instance::default()).unwrap();
-        assert_eq!(lowered.get_model().has_learner(), !skips_pilot);
+        assert_eq!(lowered.get_model().has_learner(), !skips_overflow_search);
         lowered.encode_state(&[Value::Tuple(vec![Value::Int(3000); 2].into())])
     };
     let [uncached, _, cached] = [false, true, false].map(encode_last_state);

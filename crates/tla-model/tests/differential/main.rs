@@ -453,10 +453,10 @@ fn cells_agree_with_the_interpreter() {
         "SPECIFICATION Spec CONSTANTS a = a b = b CONSTRAINT Bound
         INVARIANTS TypeOK HasSmallValue PROPERTY Drains",
     );
-    let [closed, open] = [false, true].map(|skips_pilot| {
+    let [closed, open] = [false, true].map(|skips_overflow_search| {
         let options = LoweringOptions {
             sampling_steps: Some(300_000),
-            skips_pilot,
+            skips_overflow_search,
             ..LoweringOptions::default()
         };
         lower_specification(&specification, &options, &|_| Instance::default()).unwrap()

@@ -261,7 +261,7 @@ fn an_overflow_area_is_no_larger_than_the_size_limit_allows() {
             "INIT Init NEXT Next CONSTANT Node = {n1, n2, n3, n4, n5, n6, n7, n8, n9, n10}",
         );
         let options = LoweringOptions {
-            skips_pilot: true,
+            skips_overflow_search: true,
             sampling_steps: Some(100_000),
             layout_hint,
             ..LoweringOptions::default()
@@ -288,7 +288,7 @@ fn an_error_in_a_fair_action_does_not_depend_on_earlier_states() {
         );
         let options = LoweringOptions {
             checks_liveness: true,
-            skips_pilot: true,
+            skips_overflow_search: true,
             sampling_steps: Some(1),
             ..LoweringOptions::default()
         };

@@ -131,7 +131,7 @@ fn compare_messages(config: &str, miss_window: Option<u64>) -> bool {
         checks_liveness: true,
         sampling_steps: Some(if config.contains(MIXED) { 50 } else { 3_000 }),
         miss_window,
-        skips_pilot: true,
+        skips_overflow_search: true,
         ..LoweringOptions::default()
     };
     let specification = load_specification(include_str!("Messages.tla"), &config);

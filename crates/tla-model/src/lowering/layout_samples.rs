@@ -5,6 +5,8 @@ use std::sync::Arc;
 use fleetcheck_tla::{Specification, State, SymbolTable};
 use itertools::Itertools;
 
+use super::overflow_search::Findings;
+use super::sampling::{MAX_TRIVIAL_DEPTH, Sampler, list_successors};
 use crate::evaluator::Evaluator;
 use crate::fault::{Fallible, MAX_VALUE_DEPTH};
 use crate::layout::{
@@ -12,8 +14,6 @@ use crate::layout::{
     infer_templates,
 };
 use crate::memo::Inputs;
-use crate::pilot::Findings;
-use crate::sampling::{MAX_TRIVIAL_DEPTH, Sampler, list_successors};
 use crate::system::System;
 use crate::value::{Store, Value, check_tree_sizes, import_value};
 

@@ -1,14 +1,18 @@
 //! Expressions in the form that the evaluator runs: operators are inlined unless they are
 //! recursive, primes are on variables, and every local has its own register.
 
+pub mod access_path;
+pub mod nodes;
+
 use std::ops::Range;
 use std::sync::Arc;
 
 use fleetcheck_tla::{Binder, Builtin, DefinitionId};
 
-use crate::evaluator::{AccessPath, Evaluator};
+use crate::evaluator::Evaluator;
 use crate::fault::Fallible;
 use crate::value::Value;
+use access_path::AccessPath;
 
 pub type Register = usize;
 pub type Code = Arc<Node>;
@@ -145,4 +149,14 @@ impl From<Code> for Closure {
         let bindings = Vec::new();
         Self { code, bindings }
     }
+}
+
+/// A disjunct of the next-state action.
+#[derive(Clone)]
+pub struct Rule {
+    pub action: Closure,
+    /// The definitions that enclose the disjunct, outermost first.
+    pub definitions: Vec<DefinitionId>,
+    /// The handlers that fire with this rule, and name no step.
+    pub handler_names: Vec<String>,
 }

@@ -1,5 +1,8 @@
 //! The compiled formulas of a specification.
 
+pub mod handlers;
+pub mod profile;
+
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -7,28 +10,18 @@ use fleetcheck_tla::{
     Behavior, Binder, Builtin, DefinitionId, Diagnostic, Expr, Named, Result, Specification,
 };
 
-use crate::code::{Closure, Code, NodeKind};
+use crate::code::nodes::{create_builtin, create_node, remove_caches};
+use crate::code::{Closure, Code, NodeKind, Rule};
 use crate::compiler::Compiler;
-use crate::compiler::nodes::{create_builtin, create_node, remove_caches};
+use crate::evaluator::Asymmetries;
 use crate::evaluator::Evaluator;
-use crate::handlers::{split_guarded_handlers, split_handlers};
-use crate::profile::SourceLabels;
-use crate::symmetry::Asymmetries;
 use crate::temporal::{TemporalChecks, compile_temporal_checks};
 use crate::value::{Group, MAX_GROUP_ORDER, Value, import_value};
+use handlers::{split_guarded_handlers, split_handlers};
+use profile::SourceLabels;
 
 /// Existential quantifiers are not expanded to more rules than this.
 const MAX_RULE_COUNT: usize = 4096;
-
-/// A disjunct of the next-state action.
-#[derive(Clone)]
-pub struct Rule {
-    pub action: Closure,
-    /// The definitions that enclose the disjunct, outermost first.
-    pub definitions: Vec<DefinitionId>,
-    /// The handlers that fire with this rule, and name no step.
-    pub handler_names: Vec<String>,
-}
 
 /// Two states are duplicates if they agree in `variables` and in the values of `expressions`.
 pub struct View {

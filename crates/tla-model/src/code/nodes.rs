@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use fleetcheck_tla::{Binder, Builtin};
 
+use crate::code::access_path::AccessPath;
 use crate::code::{Code, Facts, Node, NodeKind, Register, Routines};
-use crate::evaluator::{AccessPath, select_handler};
-use crate::tables::planted::PlantedFault;
+use crate::evaluator::select_handler;
+use crate::planted::PlantedFault;
 use crate::value::Value;
 
 pub fn list_operands(kind: &NodeKind) -> Vec<&Code> {

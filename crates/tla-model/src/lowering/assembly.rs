@@ -5,24 +5,24 @@ use std::sync::Arc;
 use fleetcheck_model::{Description, Failure, FailureId, Field, Instance, Outcome, Property, Rule};
 use fleetcheck_tla::{DefinitionId, Diagnostic, Result, Specification};
 
+use super::options::LoweringOptions;
+use super::overflow_search::{Findings, find_overflows};
+use super::sampling::{add_derived_values, test_predicates};
 use crate::digest::Digest;
 use crate::evaluator::Evaluator;
+use crate::expansion::machine::Machine;
+use crate::expansion::mixed_kinds::KindChecker;
+use crate::expansion::model::TlaModel;
 use crate::fault::{Fallible, Fault};
 use crate::layout::MAX_WORD_COUNT;
-use crate::lowering::LoweringOptions;
-use crate::machine::Machine;
 use crate::memo::DEFAULT_MISS_WINDOW;
-use crate::mixed_kinds::KindChecker;
-use crate::model::TlaModel;
-use crate::pilot::{Findings, find_overflows};
-use crate::sampling::{add_derived_values, test_predicates};
 use crate::symmetry::Canonicalizer;
 use crate::system::System;
 use crate::tasks::{TaskRunner, Tasks};
 use crate::value::Value;
 
-/// A pilot gives up if it needs more evaluated nodes than this, because its trees rarely hit.
-const PILOT_STEPS_PER_EXPANSION: u64 = 64;
+/// An overflow search gives up if it needs more evaluated nodes than this, because its trees rarely hit.
+const OVERFLOW_SEARCH_STEPS_PER_EXPANSION: u64 = 64;
 
 /// Maps the definitions that enclose a disjunct of the next-state action, outermost first, to the
 /// instance that names it in results.
@@ -132,7 +132,7 @@ impl Assembly {
         );
         let evaluator = &mut self.machine.runner.evaluator;
         evaluator.step_limit =
-            evaluator.step_count + PILOT_STEPS_PER_EXPANSION * max_expansion_count as u64;
+            evaluator.step_count + OVERFLOW_SEARCH_STEPS_PER_EXPANSION * max_expansion_count as u64;
         find_overflows(
             &mut self.into_model(None).lock_expander(),
             &seeds,
@@ -214,7 +214,7 @@ fn describe_system(
         width: 64,
         code_exponents: Some(Arc::default()),
     };
-    let create_rule = |rule: &crate::system::Rule| Rule {
+    let create_rule = |rule: &crate::code::Rule| Rule {
         instance: name_rule(&rule.definitions),
         read_mask: full_mask.clone().into(),
         write_mask: full_mask.clone().into(),

@@ -3,7 +3,9 @@
 //! The exponent of a value is a sum over its atoms, set elements, sets and functions, each hashed
 //! with its *path*: the variable and the keys that lead to it. So the exponent of a state is the sum
 //! over the slots of any layout. Model values that the `SYMMETRY` exchanges are hashed under the names of
-//! a [marking](crate::markings), even if the search does not use the symmetry.
+//! a [marking](crate::digest::markings), even if the search does not use the symmetry.
+
+mod markings;
 
 use std::sync::OnceLock;
 
@@ -17,8 +19,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::fault::grow_stack;
 use crate::layout::{BitReader, Escape, Formats, ShapeKind, ValueCodec};
-use crate::markings::{Marking, list_markings};
 use crate::value::{Kind, Store, Value};
+use markings::{Marking, list_markings};
 
 /// The sum of 2^23 exponents of this width does not overflow.
 const EXPONENT_BITS: u32 = 40;

@@ -10,9 +10,9 @@ use fleetcheck_model::{Expansion, FailureId};
 use itertools::Itertools;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use super::successor_list::Successors;
 use crate::fault::grow_stack;
 use crate::layout::ValueCodec;
-use crate::successor_list::Successors;
 use crate::tables::{Batch, TableContext};
 use crate::value::{Kind, Store, Value};
 

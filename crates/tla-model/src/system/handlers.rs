@@ -6,10 +6,11 @@ use std::sync::Arc;
 use fleetcheck_tla::{Binder, Builtin, DefinitionId, Specification};
 use itertools::Itertools;
 
+use super::System;
+use crate::code::Rule;
+use crate::code::nodes::{create_builtin, create_constant, create_node, list_operands};
 use crate::code::{Closure, Code, Node, NodeKind};
 use crate::compiler::is_pattern_test;
-use crate::compiler::nodes::{create_builtin, create_constant, create_node, list_operands};
-use crate::system::{Rule, System};
 use crate::value::Value;
 
 /// Each handler repeats the guards before it, so an action with more is not split there.

@@ -3,8 +3,9 @@
 use fleetcheck_flat::{run_vectorized, specialize_constant};
 use fleetcheck_model::{Expansion, FailureId, Transition};
 
+use crate::buffer::reserve_buffer;
 use crate::fault::{Fallible, Fault};
-use crate::tables::{Batch, reserve_buffer};
+use crate::tables::Batch;
 
 /// Rows, each with the transition that leads to it. The buffers never shrink.
 #[derive(Clone, Default)]

@@ -5,7 +5,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::layout::ValueCodec;
+use super::ValueCodec;
 use crate::value::{Store, Value};
 
 const MAX_ELEMENT_COUNT: usize = 1 << 16;

@@ -2,13 +2,13 @@
 
 use fleetcheck_model::{Expansion, Exponent, FailureId};
 
-use crate::converter::Converter;
+use super::converter::Converter;
+use super::labels::{StepLabeler, label_step};
+use super::mixed_kinds::KindChecker;
+use super::successors::SuccessorBuilder;
 use crate::digest::Digest;
 use crate::fault::{Fallible, Fault};
-use crate::labels::{StepLabeler, label_step};
 use crate::layout::{Halt, ValueCodec};
-use crate::mixed_kinds::KindChecker;
-use crate::successors::SuccessorBuilder;
 use crate::symmetry::Canonicalizer;
 use crate::tables::{Batch, Effects, Firings, RowOrigin, TableContext, TaskKind, TaskTables};
 use crate::tasks::TaskRunner;
@@ -160,7 +160,7 @@ impl Machine {
     /// Makes `state` the input of the runner.
     fn load_inputs(&mut self, state: &[u64]) {
         self.load_states(state);
-        (self.converter.layout).load_inputs(&self.rows, &mut self.runner.evaluator.reader.inputs);
+        (self.runner.evaluator.reader.inputs).load_rows(&self.converter.layout, &self.rows);
     }
 
     /// Returns the value of each variable in `state`.
@@ -236,7 +236,7 @@ impl Machine {
     /// Sets the bit in `labels` of each step predicate that holds on the two loaded states.
     pub fn label_step(&mut self, labels: &mut [u64]) -> Fallible<()> {
         let runner = &mut self.runner;
-        (self.converter.layout).load_inputs(&self.rows, &mut runner.evaluator.reader.inputs);
+        (runner.evaluator.reader.inputs).load_rows(&self.converter.layout, &self.rows);
         label_step(runner, labels, |_| None)
     }
 

@@ -5,10 +5,10 @@
 
 use fleetcheck_model::{FailureId, Transition};
 
+use super::mixed_kinds::KindChecker;
 use crate::fault::Fallible;
 use crate::layout::Halt;
 use crate::memo::UpdateCache;
-use crate::mixed_kinds::KindChecker;
 use crate::tables::{Batch, TableContext, TaskKind, TaskTables};
 use crate::tasks::{TaskRunner, Tasks};
 

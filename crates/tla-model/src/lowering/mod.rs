@@ -1,21 +1,29 @@
 //! The entry point: from a specification to a model and its encoding.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
+mod assembly;
+mod layout_samples;
+mod options;
+mod overflow_search;
+mod sampling;
 
-use fleetcheck_model::{FailureId, Model, Throttle};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use fleetcheck_model::{FailureId, Model};
 use fleetcheck_tla::{Diagnostic, Result, Specification, State};
 use rustc_hash::FxHashSet;
 
-use crate::assembly::{Assembly, RuleNamer, describe_fault, describe_size_limit, encode_tuple};
+use crate::expansion::model::TlaModel;
 use crate::fault::Fault;
 use crate::layout::MAX_WORD_COUNT;
 use crate::learning::find_unlearnable_feature;
-use crate::model::TlaModel;
-use crate::planning::{HintFormat, LayoutSamples};
-use crate::sampling::{Sampler, list_successors};
 use crate::system::{System, SystemOptions, compile_system};
 use crate::value::{export_value, import_value};
+pub use assembly::RuleNamer;
+use assembly::{Assembly, describe_fault, describe_size_limit, encode_tuple};
+use layout_samples::{HintFormat, LayoutSamples};
+pub use options::{LoweringOptions, SampleCache};
+use sampling::{Sampler, list_successors};
 
 const MAX_WIDENING_COUNT: usize = 64;
 /// The hint after a state has exceeded overflow areas that cannot grow.
@@ -24,80 +32,22 @@ const SIZE_LIMIT_HINT: &str = "size limit";
 const MAX_CLOSED_ATTEMPTS: usize = 6;
 /// Each is added to a set by itself, so sets gain nothing on more start states.
 const MAX_CLOSED_START_STATE_COUNT: usize = 1 << 16;
-/// A pilot that overflows is repeated on a wider layout, until it has run this often or has used
+/// An overflow search that overflows is repeated on a wider layout, until it has run this often or has used
 /// this many times its budget.
-const MAX_PILOT_COUNT: usize = 8;
-const MAX_PILOT_BUDGETS: usize = 2;
-/// The budget for sampling before a pilot, in evaluated nodes.
-const PILOT_SAMPLING_STEPS: u64 = 1 << 19;
-/// The budget of a pilot is one state for this many nodes of that budget.
+const MAX_OVERFLOW_SEARCH_COUNT: usize = 8;
+const MAX_OVERFLOW_SEARCH_BUDGETS: usize = 2;
+/// The budget for sampling before an overflow search, in evaluated nodes.
+const OVERFLOW_SEARCH_SAMPLING_STEPS: u64 = 1 << 19;
+/// The budget of an overflow search is one state for this many nodes of that budget.
 const SAMPLING_STEPS_PER_EXPANSION: u64 = 8;
 /// The first one has this fraction of it if the samples have no late value.
-const SATURATED_PILOT_DIVISOR: u64 = 8;
+const SATURATED_OVERFLOW_SEARCH_DIVISOR: u64 = 8;
 const PRINT_SAMPLING_STEPS: u64 = 1 << 18;
-
-/// Passes the samples of a flat layout to the lowering for sets, which would draw the same ones.
-/// All lowerings that share it must have the same specification.
-#[derive(Default)]
-pub struct SurveyCache(Mutex<Option<(SystemOptions, LayoutSamples)>>);
-
-impl SurveyCache {
-    fn replace_entry(
-        &self,
-        entry: Option<(SystemOptions, LayoutSamples)>,
-    ) -> Option<(SystemOptions, LayoutSamples)> {
-        std::mem::replace(
-            &mut self.0.lock().unwrap_or_else(PoisonError::into_inner),
-            entry,
-        )
-    }
-}
-
-#[derive(Clone, Default)]
-pub struct LoweringOptions {
-    pub checks_liveness: bool,
-    pub uses_symmetry: bool,
-    /// The last result of [`LoweredSpecification::widen_layout`] in this run, or nothing.
-    pub layout_hint: String,
-    /// Replaces the adaptive budget for sampling, in evaluated expressions. Tests use it to make
-    /// layouts overflow.
-    #[cfg(feature = "planted-faults")]
-    pub sampling_steps: Option<u64>,
-    /// Replaces the number of misses after which a decision tree changes how it is recorded. Tests
-    /// use it to reach every mode.
-    #[cfg(feature = "planted-faults")]
-    pub miss_window: Option<u64>,
-    /// The threads together follow the decision trees for at most this many rows before they fill transition
-    /// tables, which a shorter search does not repay.
-    pub warmup_row_count: u64,
-    /// No search on sets follows, so the layout need not be closed.
-    pub skips_pilot: bool,
-    pub survey_cache: Arc<SurveyCache>,
-    /// Paces the pilot.
-    pub throttle: Option<Arc<Throttle>>,
-    pub stop: Arc<AtomicBool>,
-}
-
-impl LoweringOptions {
-    fn get_sampling_steps(&self) -> Option<u64> {
-        cfg_select! {
-            feature = "planted-faults" => self.sampling_steps,
-            _ => None,
-        }
-    }
-
-    pub(crate) fn get_miss_window(&self) -> Option<u64> {
-        cfg_select! {
-            feature = "planted-faults" => self.miss_window,
-            _ => None,
-        }
-    }
-}
 
 /// In the model's description, `Instance::declaration` of an invariant indexes
 /// `Specification::invariants`, and that of a cycle query `Specification::temporal_properties`.
 pub struct LoweredSpecification {
-    /// Nothing rules out a search on sets, before a pilot has run.
+    /// Nothing rules out a search on sets, before an overflow search has run.
     pub is_learnable: bool,
     /// The samples of an open layout were still gaining values when they ended.
     pub has_late_values: bool,
@@ -137,7 +87,7 @@ pub fn lower_specification(
         let feature = format!("a specification whose states outgrow {MAX_WIDENING_COUNT} layouts");
         return Err(Diagnostic::unsupported(None, feature));
     }
-    let create_survey = |evaluator, sampling_steps| {
+    let collect_samples = |evaluator, sampling_steps| {
         LayoutSamples::new(
             specification,
             &system,
@@ -148,11 +98,11 @@ pub fn lower_specification(
         )
         .map_err(describe_fault)
     };
-    let assemble = |survey: &LayoutSamples, is_open| {
+    let assemble = |samples: &LayoutSamples, is_open| {
         Assembly::new(
             specification,
             &system,
-            survey.create_evaluator(is_open),
+            samples.create_evaluator(is_open),
             &initial_states,
             name_rule,
             options,
@@ -167,55 +117,60 @@ pub fn lower_specification(
         feature => feature.map(str::to_owned),
     };
     let is_learnable = obstacle.is_none();
-    let is_closable = !options.skips_pilot && is_learnable && witnesses.len() < MAX_CLOSED_ATTEMPTS;
+    let is_closable =
+        !options.skips_overflow_search && is_learnable && witnesses.len() < MAX_CLOSED_ATTEMPTS;
     let closed = is_closable.then(|| {
-        let sampling_steps = options.get_sampling_steps().unwrap_or(PILOT_SAMPLING_STEPS);
+        let sampling_steps = options
+            .get_sampling_steps()
+            .unwrap_or(OVERFLOW_SEARCH_SAMPLING_STEPS);
         let budget = (sampling_steps / SAMPLING_STEPS_PER_EXPANSION) << witnesses.len().min(3);
-        let mut survey = match options.survey_cache.replace_entry(None) {
+        let mut samples = match options.sample_cache.replace_entry(None) {
             _ if !witnesses.is_empty() => {
-                create_survey(evaluator.clone(), Some(sampling_steps)).ok()?
+                collect_samples(evaluator.clone(), Some(sampling_steps)).ok()?
             }
-            Some((key, survey)) if key == system_options => survey,
-            _ => create_survey(evaluator.clone(), options.get_sampling_steps()).ok()?,
+            Some((key, samples)) if key == system_options => samples,
+            _ => collect_samples(evaluator.clone(), options.get_sampling_steps()).ok()?,
         };
-        let is_saturated = !survey.has_late_values() && witnesses.is_empty();
-        let (mut seeds, mut total_budget) =
-            (witnesses.clone(), MAX_PILOT_BUDGETS * budget as usize);
-        if survey.is_exhaustive {
-            return assemble(&survey, false).ok();
+        let is_saturated = !samples.has_late_values() && witnesses.is_empty();
+        let (mut seeds, mut total_budget) = (
+            witnesses.clone(),
+            MAX_OVERFLOW_SEARCH_BUDGETS * budget as usize,
+        );
+        if samples.is_exhaustive {
+            return assemble(&samples, false).ok();
         }
         let mut is_complete = false;
-        for pilot_index in 0..=MAX_PILOT_COUNT {
-            let pilot_budget = match is_saturated && pilot_index == 0 {
-                true => budget / SATURATED_PILOT_DIVISOR,
+        for search_index in 0..=MAX_OVERFLOW_SEARCH_COUNT {
+            let search_budget = match is_saturated && search_index == 0 {
+                true => budget / SATURATED_OVERFLOW_SEARCH_DIVISOR,
                 false => budget,
             };
-            survey.predict_values(specification, &system);
-            let mut assembly = assemble(&survey, false).ok()?;
+            samples.predict_values(specification, &system);
+            let mut assembly = assemble(&samples, false).ok()?;
             assembly.add_seeds(&system, &seeds);
             if is_complete {
                 return Some(assembly);
             }
             (total_budget > 0).then_some(())?;
             (options.throttle.iter()).for_each(|throttle| throttle.wait_for_budget());
-            let findings = assembly.sample_with_trees(pilot_budget as usize)?;
+            let findings = assembly.sample_with_trees(search_budget as usize)?;
             is_complete = findings.overflowing_states.is_empty();
             total_budget = total_budget.saturating_sub(findings.expansion_count);
-            seeds.extend(survey.add_findings(&system, &findings)?);
+            seeds.extend(samples.add_findings(&system, &findings)?);
         }
         None
     });
-    let (assembly, open_survey) = match closed.flatten() {
+    let (assembly, open_samples) = match closed.flatten() {
         Some(assembly) => (assembly, None),
         None => {
-            let mut survey = create_survey(evaluator, options.get_sampling_steps())?;
+            let mut samples = collect_samples(evaluator, options.get_sampling_steps())?;
             // The canonical image of an initial state may have a longer encoding than any sample.
             loop {
-                let assembly = assemble(&survey, !survey.is_exhaustive)?;
+                let assembly = assemble(&samples, !samples.is_exhaustive)?;
                 if !assembly.needs_headroom()? {
-                    break (assembly, Some(survey));
+                    break (assembly, Some(samples));
                 }
-                survey.widen_overflow_areas();
+                samples.widen_overflow_areas();
             }
         }
     };
@@ -223,13 +178,13 @@ pub fn lower_specification(
     if options.stop.load(Ordering::Relaxed) {
         return Err(describe_fault(Fault::Stopped));
     }
-    let has_late_values = open_survey
+    let has_late_values = open_samples
         .as_ref()
         .is_some_and(LayoutSamples::has_late_values);
-    if options.skips_pilot && is_learnable && witnesses.is_empty() {
-        (options.survey_cache).replace_entry(open_survey.map(|survey| (system_options, survey)));
+    if options.skips_overflow_search && is_learnable && witnesses.is_empty() {
+        (options.sample_cache).replace_entry(open_samples.map(|samples| (system_options, samples)));
     }
-    let learning_obstacle = obstacle.or_else(|| match options.skips_pilot {
+    let learning_obstacle = obstacle.or_else(|| match options.skips_overflow_search {
         true => Some("the layout is that of a flat search".to_owned()),
         false if assembly.has_mixed_kinds_under_fairness() => {
             Some("a variable under a fairness condition has values of different kinds".to_owned())
@@ -314,7 +269,7 @@ impl LoweredSpecification {
         rule_counts: &[u128],
         remarks: &mut Vec<String>,
     ) -> Vec<(String, bool)> {
-        crate::handlers::list_handler_coverage(&self.system, rule_counts, remarks)
+        crate::system::handlers::list_handler_coverage(&self.system, rule_counts, remarks)
     }
 
     /// Whether `failure` only means that a value lies outside the layout.

@@ -9,9 +9,9 @@ use fleetcheck_model::{
     PropertyKind, convert_to_rank,
 };
 
+use super::machine::Machine;
 use crate::digest::Digest;
 use crate::learning::TreeLearner;
-use crate::machine::Machine;
 
 /// The limit on the caches of an expander that has no memory account.
 const DEFAULT_CACHE_BYTES: u64 = 64 << 20;

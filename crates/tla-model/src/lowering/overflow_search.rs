@@ -1,11 +1,11 @@
-//! Looks for the states that overflow a closed layout, by a search for [novel](crate::novelty) states.
+//! Looks for the states that overflow a closed layout, by a search for [novel](crate::learning::novelty) states.
 
 use fleetcheck_model::{Expander, Expansion};
 use fleetcheck_tla::State;
 
+use crate::expansion::model::TlaExpander;
 use crate::fault::Fault;
-use crate::model::TlaExpander;
-use crate::novelty::Frontier;
+use crate::learning::novelty::Frontier;
 use crate::value::export_value;
 
 const BATCH_LENGTH: usize = 32;
@@ -78,7 +78,7 @@ pub fn find_overflows(
         last_atom_time,
         overflow_count,
         slot_count,
-        "ran a pilot"
+        "ran an overflow search"
     );
     Some(Findings {
         overflowing_states,

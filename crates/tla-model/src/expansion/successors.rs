@@ -2,10 +2,10 @@
 
 use fleetcheck_model::{Expansion, FailureId, Transition};
 
+use super::successor_list::Successors;
 use crate::fault::{Fallible, Fault};
 use crate::layout::Halt;
 use crate::memo::UpdateCache;
-use crate::successor_list::Successors;
 use crate::tables::{Batch, Firing, RowOrigin, TableContext, TaskKind, TaskTables};
 use crate::tasks::Tasks;
 

@@ -5,8 +5,8 @@ use std::sync::{Mutex, MutexGuard};
 use fleetcheck_tla::{Expr, Named, Span, Specification};
 use itertools::Itertools;
 
+use crate::code::Rule;
 use crate::layout::ValueCodec;
-use crate::system::Rule;
 
 /// With fewer evaluated nodes per expanded state, the tables and the storage take most of the time.
 const MIN_WORK_PER_STATE: u64 = 32;

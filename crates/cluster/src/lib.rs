@@ -14,6 +14,7 @@ mod scheduler;
 mod server;
 mod store;
 pub mod text;
+pub mod token;
 mod wire;
 mod worker;
 

@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::NodeId;
 use crate::config::{ClusterConfig, Role};
-use crate::net::{Acceptor, BuildCheck, Network, Principal, Service};
+use crate::net::{Acceptor, BuildCheck, Network, PeerKind, Principal, Service};
 use crate::raft::{Disk, LogMember, OutdatedLog, rename_outdated_log, report_loading};
 use crate::scheduler::Scheduler;
 use crate::server::Server;
@@ -276,9 +276,13 @@ impl Services {
     async fn serve_connection(&self, socket: TcpStream) -> io::Result<()> {
         let removed_nodes = self.server.member.membership.list_removed_nodes();
         let handshake = self.acceptor.accept_connection(socket, &removed_nodes);
-        let (service, stream, is_node) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        let (service, stream, peer_kind) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         match service {
-            Service::Client => self.server.serve_connection(stream, is_node).await?,
+            Service::Client => {
+                self.server
+                    .serve_connection(stream, peer_kind == PeerKind::Member)
+                    .await?
+            }
             Service::Log => {
                 let log_service = self.server.member.service.clone();
                 log_service.serve_connection(stream).await?

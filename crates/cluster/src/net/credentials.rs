@@ -2,9 +2,11 @@
 //!
 //! A cluster has its own certificate authority, which signs one certificate for all clients. It also
 //! signs one for each node, which the removal of that node revokes, or on request one for all nodes,
-//! and its key is then discarded. Certificates name no host.
+//! and its key is then discarded. It also signs worker tokens. Certificates name no host.
 
+use std::fmt;
 use std::path::Path;
+use std::str::FromStr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -15,12 +17,48 @@ use rcgen::{
 use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
 use crate::config::write_file_atomically;
 
 const AUTHORITY_FILE_NAME: &str = "ca.pem";
 const AUTHORITY_KEY_FILE_NAME: &str = "ca-key.pem";
+
+/// Identifies a worker token. Written as 16 hexadecimal digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct TokenId(u64);
+
+impl fmt::Display for TokenId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for TokenId {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let number = u64::from_str_radix(text, 16).ok();
+        (number.filter(|_| text.len() == 16).map(Self))
+            .with_context(|| format!("the token id {text:?} is not 16 hexadecimal digits"))
+    }
+}
+
+impl From<TokenId> for String {
+    fn from(id: TokenId) -> Self {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for TokenId {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
 
 /// The holder of a credential.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +68,10 @@ pub enum Principal {
     /// One node. Its certificate also has the name of [`Self::Node`].
     SingleNode(NodeId),
     Client,
+    /// Every token worker.
+    TokenWorker,
+    /// The holders of one token. Its certificate also has the name of [`Self::TokenWorker`].
+    Token(TokenId),
     /// Whoever can give a new node its credential. It connects as [`Self::Node`].
     Operator,
 }
@@ -47,6 +89,8 @@ impl Principal {
             Self::Node | Self::Operator => "node".to_owned(),
             Self::SingleNode(node) => format!("node-{node}"),
             Self::Client => "client".to_owned(),
+            Self::TokenWorker => "token".to_owned(),
+            Self::Token(id) => format!("token-{id}"),
         }
     }
 
@@ -102,6 +146,25 @@ pub fn issue_node_credentials(directory: &Path, nodes: std::ops::Range<NodeId>) 
         .try_for_each(|node| write_credential(directory, node, &issuer))
 }
 
+/// Returns the authority's certificate and the credential of a new token, both in PEM format.
+pub(crate) fn issue_token_credential(directory: &Path) -> Result<(String, String)> {
+    let issuer = load_issuer(directory)?.with_context(|| {
+        format!("{AUTHORITY_KEY_FILE_NAME} signs tokens, but a cluster whose nodes share node.pem has none")
+    })?;
+    let (certificate, key) = sign_credential(Principal::Token(TokenId(rand::random())), &issuer)?;
+    let path = directory.join(AUTHORITY_FILE_NAME);
+    let authority = std::fs::read_to_string(&path)
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    Ok((authority, certificate.pem() + &key.serialize_pem()))
+}
+
+/// Returns the id of the token that `certificate` belongs to, if any.
+pub(super) fn find_token_id(certificate: &CertificateDer) -> Option<TokenId> {
+    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+    let parse_name = |name: &str| name.strip_prefix("token-")?.split_once('.')?.0.parse().ok();
+    certificate.valid_dns_names().find_map(parse_name)
+}
+
 /// Returns `None` if the nodes share one credential.
 fn load_issuer(directory: &Path) -> Result<Option<Issuer<'static, KeyPair>>> {
     let path = directory.join(AUTHORITY_KEY_FILE_NAME);
@@ -110,7 +173,7 @@ fn load_issuer(directory: &Path) -> Result<Option<Issuer<'static, KeyPair>>> {
     }
     let key_text = std::fs::read_to_string(&path).with_context(|| {
         let path = path.display();
-        format!("cannot read {path}, which signs the credentials of new nodes")
+        format!("cannot read {path}, which signs new credentials")
     })?;
     let key = KeyPair::from_pem(&key_text)?;
     Ok(Some(Issuer::new(create_authority_parameters(), key)))
@@ -131,8 +194,10 @@ fn sign_credential(
     issuer: &Issuer<KeyPair>,
 ) -> Result<(Certificate, KeyPair)> {
     let mut names = vec![principal.format_dns_name()];
-    if let Principal::SingleNode(_) = principal {
-        names.push(Principal::Node.format_dns_name());
+    match principal {
+        Principal::SingleNode(_) => names.push(Principal::Node.format_dns_name()),
+        Principal::Token(_) => names.push(Principal::TokenWorker.format_dns_name()),
+        _ => {}
     }
     let mut parameters = CertificateParams::new(names)?;
     let usages = &mut parameters.extended_key_usages;
@@ -142,13 +207,28 @@ fn sign_credential(
     Ok((parameters.signed_by(&key, issuer)?, key))
 }
 
-pub(super) struct Credential {
+pub(crate) struct Credential {
     pub roots: Arc<RootCertStore>,
     pub certificate: CertificateDer<'static>,
     pub key: PrivateKeyDer<'static>,
 }
 
 impl Credential {
+    /// `credential` holds a certificate and its key.
+    pub fn from_pem(authority: &str, credential: &str) -> Result<Self> {
+        let mut roots = RootCertStore::empty();
+        roots.add(PemObject::from_pem_slice(authority.as_bytes())?)?;
+        Ok(Self {
+            roots: Arc::new(roots),
+            certificate: PemObject::from_pem_slice(credential.as_bytes())?,
+            key: PemObject::from_pem_slice(credential.as_bytes())?,
+        })
+    }
+
+    pub fn find_token_id(&self) -> Option<TokenId> {
+        find_token_id(&self.certificate)
+    }
+
     pub fn load(directory: &Path, principal: Principal) -> Result<Self> {
         let mut roots = RootCertStore::empty();
         roots.add(read_pem(&directory.join(AUTHORITY_FILE_NAME))?)?;

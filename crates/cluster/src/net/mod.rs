@@ -10,8 +10,9 @@ mod tls;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use builds::BuildCheck;
+pub(crate) use credentials::{Credential, issue_token_credential};
 pub use credentials::{
-    Principal, generate_credentials, has_shared_credential, issue_node_credentials,
+    Principal, TokenId, generate_credentials, has_shared_credential, issue_node_credentials,
 };
 pub use duplex::{MessageQueue, MessageSender, create_message_queue};
 pub use frames::{FrameReader, FrameWriter, split_into_frames};
@@ -32,6 +33,24 @@ pub enum Service {
     Exchange,
     /// Worker to leader.
     Scheduler,
+}
+
+/// Whose credential opened a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerKind {
+    Member,
+    Client,
+    Token(TokenId),
+}
+
+impl PeerKind {
+    fn may_use(self, service: Service) -> bool {
+        match self {
+            Self::Member => true,
+            Self::Client => service == Service::Client,
+            Self::Token(_) => matches!(service, Service::Scheduler | Service::Exchange),
+        }
+    }
 }
 
 pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}

@@ -14,7 +14,8 @@ use rustls::server::ParsedCertificate;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::watch;
 
-use super::{ByteStream, Principal, Stream};
+use super::credentials::find_token_id;
+use super::{ByteStream, PeerKind, Principal, Stream};
 use crate::NodeId;
 
 /// The verified certificate of the other end of a connection.
@@ -33,6 +34,14 @@ impl PeerCertificate {
         let name = ServerName::try_from(principal.format_dns_name());
         (ParsedCertificate::try_from(&self.0).ok().zip(name.ok()))
             .is_some_and(|(certificate, name)| verify_server_name(&certificate, &name).is_ok())
+    }
+
+    pub fn get_kind(&self) -> PeerKind {
+        match find_token_id(&self.0) {
+            Some(id) => PeerKind::Token(id),
+            None if self.has_name(Principal::Node) => PeerKind::Member,
+            None => PeerKind::Client,
+        }
     }
 
     pub fn is_any_of(&self, nodes: &BTreeSet<NodeId>) -> bool {

@@ -16,7 +16,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::credentials::{Credential, Principal};
 use super::revocation::{PeerCertificate, RevocationList};
-use super::{BuildCheck, Service, Stream};
+use super::{BuildCheck, PeerKind, Service, Stream};
 use crate::NodeId;
 
 const SERVICES: [Service; 4] = [
@@ -52,7 +52,10 @@ pub struct Network {
 impl Network {
     /// Uses the credential of `principal` in `directory`.
     pub fn load(directory: &Path, principal: Principal) -> Result<Self> {
-        let credential = Credential::load(directory, principal)?;
+        Self::new(Credential::load(directory, principal)?)
+    }
+
+    pub(crate) fn new(credential: Credential) -> Result<Self> {
         let mut config = ClientConfig::builder_with_provider(create_provider())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(credential.roots)
@@ -66,12 +69,21 @@ impl Network {
         })
     }
 
-    /// Connects to `service` at `address`. The caller sets the timeout.
+    /// Connects to `service` of the member at `address`. The caller sets the timeout.
     pub async fn connect(&self, address: &str, service: Service) -> io::Result<Stream> {
+        self.connect_to(Principal::Node, address, service).await
+    }
+
+    /// As [`Self::connect`], to a process with the credential of `server`.
+    pub(crate) async fn connect_to(
+        &self,
+        server: Principal,
+        address: &str,
+        service: Service,
+    ) -> io::Result<Stream> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        let name =
-            ServerName::try_from(Principal::Node.format_dns_name()).map_err(io::Error::other)?;
+        let name = ServerName::try_from(server.format_dns_name()).map_err(io::Error::other)?;
         let connector = self.connector.with_alpn(vec![get_protocol_name(service)]);
         let stream = connector.connect(name, socket).await;
         let stream = stream.map_err(|error| {
@@ -103,7 +115,10 @@ pub struct Acceptor {
 impl Acceptor {
     /// Uses the credential of `principal` in `directory`.
     pub fn load(directory: &Path, principal: Principal, network: Network) -> Result<Self> {
-        let credential = Credential::load(directory, principal)?;
+        Self::new(Credential::load(directory, principal)?, network)
+    }
+
+    pub(crate) fn new(credential: Credential, network: Network) -> Result<Self> {
         let verifier =
             WebPkiClientVerifier::builder_with_provider(credential.roots, create_provider())
                 .build()?;
@@ -119,23 +134,22 @@ impl Acceptor {
         })
     }
 
-    /// Completes the handshake on `socket`. The flag says whether the peer has a node credential. The
-    /// caller sets the timeout.
+    /// Completes the handshake on `socket`. The caller sets the timeout.
     pub async fn accept_connection(
         &self,
         socket: TcpStream,
         removed_nodes: &BTreeSet<NodeId>,
-    ) -> io::Result<(Service, Stream, bool)> {
+    ) -> io::Result<(Service, Stream, PeerKind)> {
         socket.set_nodelay(true)?;
         let peer = socket.peer_addr()?.ip().to_string();
         let mut stream = self.acceptor.accept(socket).await?;
         let session = stream.get_ref().1;
         let certificate = PeerCertificate::from_session(session)?;
-        let is_node = certificate.has_name(Principal::Node);
+        let peer_kind = certificate.get_kind();
         let service = SERVICES
             .into_iter()
             .find(|&service| session.alpn_protocol() == Some(&get_protocol_name(service)))
-            .filter(|&service| is_node || service == Service::Client)
+            .filter(|&service| peer_kind.may_use(service))
             .ok_or(io::ErrorKind::PermissionDenied)?;
         if certificate.is_any_of(removed_nodes) {
             // The orderly end of the session tells the node of its removal.
@@ -147,6 +161,6 @@ impl Acceptor {
         if service != Service::Client && !builds.compare_builds(&mut stream, &peer).await? {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        Ok((service, stream, is_node))
+        Ok((service, stream, peer_kind))
     }
 }

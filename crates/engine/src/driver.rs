@@ -49,7 +49,9 @@ pub struct Driver {
     logged: LoggedLedger,
     member: u32,
     pub round: u64,
-    pub report: Report,
+    report: Report,
+    /// The time that all checkpoints have taken this thread.
+    write_time: Duration,
     /// This member has advanced `search` by itself in the current round.
     has_run_solo_rounds: bool,
     watchdog: Option<Watchdog>,
@@ -93,6 +95,7 @@ impl Driver {
             member: 0,
             round: 0,
             report: Report::default(),
+            write_time: Duration::ZERO,
             has_run_solo_rounds: false,
             watchdog: None,
             is_leaving: Arc::default(),
@@ -218,6 +221,23 @@ impl Driver {
         self.report.merge(executor.run_chunk(input, chunk)?)
     }
 
+    /// Returns this member's report of the round, and logs its work for `benches/src/bin/timeline`.
+    pub fn take_report(&mut self) -> Report {
+        let levels = match &self.report.result {
+            StepResult::Level(report) => &report.levels[..],
+            _ => &[],
+        };
+        tracing::trace!(
+            target: "timeline",
+            round = self.round,
+            step = self.search.step.get_name(),
+            expanded = levels.iter().map(|level| level.1.count).sum::<u128>(),
+            write = self.write_time.as_micros(),
+            "work"
+        );
+        std::mem::take(&mut self.report)
+    }
+
     pub fn insert_early_batches(&mut self, batches: &[Vec<u8>]) -> Result<(), EngineError> {
         match &mut self.executor {
             Some(executor) => executor.insert_early_batches(batches),
@@ -237,10 +257,12 @@ impl Driver {
         };
         let is_due = matches!(self.search.step, Step::Level(_))
             && self.checkpointer.as_ref().is_some_and(is_due);
-        let deadline = Instant::now() + IDLE_WRITE_TIME;
+        let start = Instant::now();
+        let deadline = start + IDLE_WRITE_TIME;
         let executor = self.executor.as_mut().filter(|_| is_due);
-        executor.is_some_and(|executor| executor.save_shards(&ledger.key, Some(deadline)).is_some())
-            && Instant::now() >= deadline
+        let shards = executor.and_then(|it| it.save_shards(&ledger.key, Some(deadline)));
+        self.write_time += start.elapsed();
+        shards.is_some() && Instant::now() >= deadline
     }
 
     /// Drops the shards and the checkpoint, which the search no longer uses.
@@ -320,7 +342,8 @@ impl Driver {
             true => MAX_SHARED_CHECKPOINT_TIME,
             false => MAX_CHECKPOINT_TIME,
         };
-        let deadline = is_timed.then(|| Instant::now() + max_time);
+        let start = Instant::now();
+        let deadline = is_timed.then(|| start + max_time);
         if self.strategy == self.search.ledger.strategy
             && let Some(shards) = executor.save_shards(&self.search.ledger.key, deadline)
         {
@@ -328,6 +351,7 @@ impl Driver {
             let ledger = self.search.ledger.clone();
             checkpointer.write_manifest(Manifest { ledger, shards }, is_urgent);
         }
+        self.write_time += start.elapsed();
     }
 
     pub fn describe_coverage(&self) -> Option<Coverage> {

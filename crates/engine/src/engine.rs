@@ -200,7 +200,7 @@ impl Participant for Engine {
     }
 
     fn take_report(&self) -> Vec<u8> {
-        encode_report(&std::mem::take(&mut self.driver.lock().report))
+        encode_report(&self.driver.lock().take_report())
     }
 
     fn merge_reports(&self, reports: &[Vec<u8>]) -> Result<Vec<u8>, EngineError> {

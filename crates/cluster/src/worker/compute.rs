@@ -1,6 +1,7 @@
 //! The threads that execute the worker's tasks, one per run.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use fleetcheck_engine::{EngineError, Outbox};
 use fleetcheck_job::MODEL_STACK_BYTES;
@@ -8,6 +9,7 @@ use fleetcheck_protocol::BatchRefusal;
 use fleetcheck_protocol::message::RunEpoch;
 use parking_lot::Condvar;
 
+use super::timeline::{Timeline, enter_run_span};
 use super::{Driver, disk_probe};
 use crate::RunId;
 
@@ -40,6 +42,7 @@ fn execute_tasks(driver: &Arc<Driver>, run: RunId, signals: &Signals) {
     if let Err(error) = rustix::process::nice(COMPUTE_NICE_INCREMENT) {
         tracing::warn!(%error, "cannot lower the priority of the compute thread");
     }
+    let (timeline, _span) = (Timeline::new(), enter_run_span(run));
     let mut state = driver.state.lock();
     while state
         .machine
@@ -55,10 +58,17 @@ fn execute_tasks(driver: &Arc<Driver>, run: RunId, signals: &Signals) {
         let outbox = BlockingOutbox {
             driver,
             signals,
+            timeline: &timeline,
             run_epoch: task.get_run_epoch(),
         };
         let execute = || {
+            if task.is_round_boundary() {
+                timeline.log_counters("start", outbox.run_epoch);
+            }
             let result = task.execute(&driver.backend, &outbox);
+            if result.is_report() {
+                timeline.log_counters("finish", outbox.run_epoch);
+            }
             // The leader decides on a retry when it gets the outcome, so it needs the current figure.
             if result.is_exhausted() {
                 let free_bytes = disk_probe::probe_directory(&driver.context.segment_directory);
@@ -77,6 +87,7 @@ fn execute_tasks(driver: &Arc<Driver>, run: RunId, signals: &Signals) {
 struct BlockingOutbox<'a> {
     driver: &'a Arc<Driver>,
     signals: &'a Signals,
+    timeline: &'a Timeline,
     run_epoch: Option<RunEpoch>,
 }
 
@@ -93,7 +104,9 @@ impl Outbox for BlockingOutbox<'_> {
                 Err(BatchRefusal::EpochEnded) => return Err(EngineError::Aborted),
                 Err(BatchRefusal::NoCredit(refused_batch)) => batch = refused_batch,
             }
+            let start = Instant::now();
             self.signals.credit_available.wait(&mut state);
+            self.timeline.record_credit_wait(start.elapsed());
         }
     }
 }

@@ -9,6 +9,7 @@ mod context;
 mod disk_probe;
 mod links;
 mod session;
+mod timeline;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;

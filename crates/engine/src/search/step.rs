@@ -93,6 +93,16 @@ impl Step {
         ) || self.closes_next_level()
     }
 
+    /// Returns the name of the step in timelines.
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::Level(step) if !step.is_replay => "level",
+            Self::Rank { .. } => "ranking",
+            Self::Inventory | Self::Seed => "starting",
+            _ => self.get_phase(),
+        }
+    }
+
     /// Returns the name of the phase in progress reports.
     pub fn get_phase(&self) -> &'static str {
         match self {

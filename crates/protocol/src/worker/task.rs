@@ -99,6 +99,14 @@ pub struct TaskResult {
 }
 
 impl TaskResult {
+    /// Whether the member has finished its part of a round.
+    pub fn is_report(&self) -> bool {
+        matches!(
+            self.result,
+            WorkResult::Stepped(_, Ok(StepResult::Report(_)))
+        )
+    }
+
     /// Whether a round has lacked memory or disk space.
     pub fn is_exhausted(&self) -> bool {
         matches!(
@@ -116,6 +124,17 @@ impl Task {
             Work::Step { run_epoch, .. } => Some(run_epoch),
             Work::Release { .. } | Work::Prepare { .. } => None,
         }
+    }
+
+    /// Whether the task starts an epoch, or follows the barrier of a round.
+    pub fn is_round_boundary(&self) -> bool {
+        matches!(
+            self.work,
+            Work::Step {
+                step: RoundStep::BeginEpoch { .. } | RoundStep::AdvanceRound { .. },
+                ..
+            }
+        )
     }
 
     pub fn execute(self, backend: &dyn Backend, outbox: &dyn Outbox) -> TaskResult {

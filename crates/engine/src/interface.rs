@@ -125,6 +125,8 @@ pub struct Progress {
     pub is_handed_over: bool,
     /// In a simulation, and in a search once random walks beside it have found a violation.
     pub walks: Option<Box<WalkProgress>>,
+    /// [`Summary::remarks`] of the closed levels.
+    pub remarks: Vec<String>,
     /// Present if the result of the run lists its levels.
     pub ledger_tail: Option<std::sync::Arc<LedgerTail>>,
 }

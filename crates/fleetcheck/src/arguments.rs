@@ -1,5 +1,6 @@
 //! Argument groups that several commands share.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -9,7 +10,8 @@ use clap::{Args, ValueEnum};
 use fleetcheck_cluster::config::ClusterConfig;
 use fleetcheck_cluster::log::Submission;
 use fleetcheck_engine::{DeadlockMode, SearchOrder, Space, Tuning};
-use fleetcheck_job::{PartialOrderReduction, RunOptions, RunSpec};
+use fleetcheck_job::{DoubtName, PartialOrderReduction, RunOptions, RunSpec};
+use itertools::Itertools;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -65,7 +67,37 @@ pub struct RunArguments {
     #[arg(long, value_name = "COVER")]
     pub witness: Option<String>,
     #[command(flatten)]
+    pub allow: AllowArguments,
+    #[command(flatten)]
     pub resources: ResourceArguments,
+}
+
+#[derive(Args, Clone, Debug, Default, Deserialize)]
+#[serde(transparent)]
+pub struct AllowArguments {
+    /// Accept these doubts; the verdict then states them as assumptions
+    #[arg(long = "allow", value_name = "NAME,...", value_delimiter = ',')]
+    #[arg(value_parser = PossibleValuesParser::new(list_allow_names()))]
+    pub names: Vec<String>,
+}
+
+fn list_allow_names() -> impl Iterator<Item = &'static str> {
+    DoubtName::ALL.iter().map(Into::into).chain(["all"])
+}
+
+impl AllowArguments {
+    fn parse_names(&self) -> Result<BTreeSet<DoubtName>> {
+        let parse_name = |name: &String| match name.parse() {
+            Ok(name) => Ok(vec![name]),
+            Err(_) if name == "all" => Ok(DoubtName::ALL.to_vec()),
+            Err(_) => Err(CommandError::Invalid(format!(
+                "allow has the unknown name {name:?}; the names are {}",
+                list_allow_names().format(", ")
+            ))),
+        };
+        let names = self.names.iter().map(parse_name);
+        Ok(names.flatten_ok().try_collect()?)
+    }
 }
 
 /// Settings that change the cost of a run, but never its result.
@@ -148,6 +180,7 @@ impl RunArguments {
             deadlock: self.deadlock,
             skip_liveness: self.skip_liveness,
             max_depth: self.max_depth,
+            allow: self.allow.parse_names()?,
             witness: self.witness.clone(),
             simulation: None,
             full_width: self.resources.full_width,

@@ -3,6 +3,7 @@
 
 mod catalog;
 mod diagnostic;
+mod doubt;
 mod fields;
 mod inspection;
 mod interpreter;
@@ -17,6 +18,7 @@ mod value_text;
 mod violation;
 
 pub use diagnostic::*;
+pub use doubt::{Doubt, DoubtName};
 pub use fields::{Selector, format_path};
 pub use inspection::StateFacts;
 pub use interpreter::*;

@@ -2,7 +2,7 @@
 
 use fleetcheck_model::DeadlockMode;
 
-use crate::{Binding, Notation, Value};
+use crate::{Binding, Doubt, Notation, Value};
 
 /// Every list is in source order.
 #[derive(Clone, Debug)]
@@ -28,7 +28,9 @@ pub struct Outline {
     pub default_deadlock: DeadlockMode,
     /// Why the liveness properties cannot be checked soundly, if they cannot.
     pub liveness_off_reason: Option<String>,
-    /// Likely mistakes in the model that do not prevent a check.
+    /// A run is refused unless it allows all of these.
+    pub doubts: Vec<Doubt>,
+    /// Likely mistakes in the model that cannot make a verdict wrong.
     pub warnings: Vec<String>,
 }
 

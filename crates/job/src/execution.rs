@@ -10,7 +10,7 @@ use fleetcheck_engine::{
 use fleetcheck_simulation::{Simulation, WalkProblem};
 
 use crate::background_walks::BackgroundWalks;
-use crate::{Job, JobError, RunResult};
+use crate::{Doubt, Job, JobError, RunResult};
 
 pub struct Execution {
     job: Job,
@@ -107,6 +107,7 @@ impl Execution {
             result = result.adopt_walks(announcement);
             result.restore_trace(&self.job.spec)?;
         }
+        result.apply_doubts();
         Ok(result)
     }
 
@@ -115,7 +116,7 @@ impl Execution {
     pub fn describe_stop(&self, levels: &[LedgerEntry], reason: String) -> RunResult {
         match &self.method {
             Method::Search(engine, _) => {
-                let (progress, coverage) = (engine.get_progress(), engine.describe_coverage());
+                let (progress, coverage) = (self.get_progress(), engine.describe_coverage());
                 (self.job).describe_stopped_search(levels, &progress, coverage, reason)
             }
             Method::Simulation { .. } => self.job.create_incomplete(levels, reason),
@@ -241,9 +242,13 @@ impl Participant for Execution {
                 Some(result.into_walk_progress())
             }),
         };
+        let progress = self.get_participant().get_progress();
+        let doubts = (progress.remarks.iter()).filter_map(|remark| Doubt::decode_remark(remark));
+        let doubts = self.job.spec.options.mark_doubts(doubts);
         Progress {
             walks: walks.map(Box::new),
-            ..self.get_participant().get_progress()
+            remarks: doubts.iter().map(Doubt::encode_remark).collect(),
+            ..progress
         }
     }
 }

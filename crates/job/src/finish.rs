@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use fleetcheck_engine::{Counterexample, Space, Summary, ViolationKind};
-use fleetcheck_frontend::{Notation, PrintedText, SetLayout};
+use fleetcheck_frontend::{Doubt, Notation, PrintedText, SetLayout};
 use fleetcheck_model::Instance;
 use itertools::Either::{Left, Right};
 use itertools::Itertools;
@@ -231,6 +231,11 @@ impl Job {
                 false => common.rules_never_fired.push(name),
             }
         }
+        let doubts = (summary.remarks.iter()).filter_map(|remark| Doubt::decode_remark(remark));
+        common.doubts = (self.spec.options).mark_doubts(doubts.chain(common.doubts));
+        summary
+            .remarks
+            .retain(|remark| Doubt::decode_remark(remark).is_none());
         common.bounds.assumptions.extend(summary.remarks);
         common.bounds.safety_only = settings.is_safety_only();
         common.bounds.reached_max_depth = summary.reached_depth_bound;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use fleetcheck_engine::{
     Coverage, LedgerEntry, Progress, SearchOrder, find_furthest_levels, measure_anonymous_bytes,
 };
-use fleetcheck_frontend::StopFlag;
+use fleetcheck_frontend::{Doubt, StopFlag};
 use itertools::Itertools;
 
 use crate::job::{describe_model, parse_spec};
@@ -77,7 +77,7 @@ impl RunResult {
         if let Some((model, settings)) = parse_within_limits(spec) {
             let unknown = Progress::default();
             let progress = progress.unwrap_or(&unknown);
-            describe_model(&mut result, &model, &settings);
+            describe_model(&mut result, spec, &model, &settings);
             result.reductions.symmetry = progress.has_symmetry;
             add_progress(&mut result, &model, &settings, progress);
             result.apply_orbit_facts(&spec.adjustments);
@@ -130,6 +130,12 @@ fn add_progress(
     result.transitions =
         (progress.transition_count).filter(|_| has_states && result.states == progress.state_count);
     result.execution = progress.execution.as_deref().cloned();
+    (result.doubts).extend(
+        progress
+            .remarks
+            .iter()
+            .filter_map(|it| Doubt::decode_remark(it)),
+    );
     result.has_unconfirmed_violation = progress.has_counterexample;
     let open_reason =
         match has_states && !progress.has_counterexample && result.states <= progress.state_count {

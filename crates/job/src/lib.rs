@@ -7,6 +7,7 @@ mod background_walks;
 mod comparison;
 mod compile;
 mod counterexample;
+mod doubts;
 mod envelope;
 mod error;
 mod execution;
@@ -34,10 +35,10 @@ pub use error::*;
 pub use execution::Execution;
 pub use fleetcheck_frontend::escape_controls;
 pub use fleetcheck_frontend::{
-    Binding, Candidate, Change, ElementChanges, Explanation, Itf, PropertyKind, ReplayReport,
-    ReplayStatus, RuleGroup, Schedule, Selector, SourceError, SourceFile, StopFlag, TraceStep,
-    ValidationError, ValidationOptions, ValidationReport, ValidationStatus, Value, Violation,
-    list_states,
+    Binding, Candidate, Change, Doubt, DoubtName, ElementChanges, Explanation, Itf, PropertyKind,
+    ReplayReport, ReplayStatus, RuleGroup, Schedule, Selector, SourceError, SourceFile, StopFlag,
+    TraceStep, ValidationError, ValidationOptions, ValidationReport, ValidationStatus, Value,
+    Violation, list_states,
 };
 pub use fleetcheck_simulation::{DEFAULT_MAX_DEPTH, WalkOptions, WalkStrategy};
 pub use fleetcheck_tla::{collect_imports, find_module_path};

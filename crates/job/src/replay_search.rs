@@ -12,8 +12,8 @@ use fleetcheck_frontend::{Claim, Notation, Outline, Schedule};
 
 use crate::stop::POLL_INTERVAL;
 use crate::{
-    MODEL_STACK_BYTES, PropertyKind, ReplayLimits, RunOptions, RunSpec, get_default_memory_limit,
-    get_default_thread_count, prepare_until,
+    DoubtName, MODEL_STACK_BYTES, PropertyKind, ReplayLimits, RunOptions, RunSpec,
+    get_default_memory_limit, get_default_thread_count, prepare_until,
 };
 
 /// The states of [`exclude_violation`] without [`ReplayLimits::state_limit`].
@@ -82,6 +82,7 @@ fn select_check_options(
         skip_liveness: true,
         // A TLA+ `VIEW` or `SYMMETRY` may hide the very path of the schedule.
         ignores_view: true,
+        allow: DoubtName::ALL.iter().copied().collect(),
         symmetry: (outline.notation == Notation::Tla).then_some(false),
         ..options.clone()
     };

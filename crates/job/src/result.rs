@@ -6,7 +6,7 @@ use fleetcheck_engine::{
     CountChecksum, DeadlockMode, Execution, LedgerEntry, SearchOrder, find_current_levels,
     find_furthest_level_counts, find_furthest_levels,
 };
-use fleetcheck_frontend::{Binding, PrintedText, PropertyKind, Violation};
+use fleetcheck_frontend::{Binding, Doubt, PrintedText, PropertyKind, Violation};
 use serde::{Deserialize, Serialize};
 
 use crate::{Adjustments, CHECKER_VERSION, FORMAT_VERSION, PartialOrderReduction, RunSpec};
@@ -44,6 +44,9 @@ pub struct RunResult {
     /// was built and confirmed.
     #[serde(default)]
     pub has_unconfirmed_violation: bool,
+    /// The search has finished without a violation, and only an unsettled doubt makes the run incomplete.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_in_doubt: bool,
     /// The search cannot decide the run, which must start again with these adjustments.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restart: Option<Adjustments>,
@@ -98,7 +101,10 @@ pub struct RunResult {
     pub covers_never_hit: Vec<String>,
     /// A hash of the tokens of each declaration, by kind and name, for comparing two runs.
     pub declaration_hashes: BTreeMap<String, String>,
-    /// Likely mistakes in the model that did not prevent the check.
+    /// The doubts that the run has not settled, whether it allows them or not.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<Doubt>,
+    /// Likely mistakes in the model that cannot make the verdict wrong.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
     /// The output of `Print` and `PrintT`.
@@ -203,14 +209,14 @@ impl RunResult {
         self.violation.as_ref()?.schedule.as_deref()
     }
 
-    /// Whether this is a verdict, or all that a simulation without a violation can give.
+    /// Whether this is a verdict, or all that a finished search or a simulation can give.
     pub fn is_conclusive(&self) -> bool {
-        self.verdict != Verdict::Incomplete || self.simulation.is_some()
+        self.verdict != Verdict::Incomplete || self.is_in_doubt || self.simulation.is_some()
     }
 
     /// Whether the search ended before it had expanded every state within the bounds.
     pub fn is_partial(&self) -> bool {
-        self.verdict == Verdict::Incomplete
+        !self.is_conclusive()
             || self.simulation.is_some()
             || self
                 .violation
@@ -248,6 +254,7 @@ impl RunResult {
             queued_ms: None,
             incomplete_reason: Some(reason.into()),
             has_unconfirmed_violation: false,
+            is_in_doubt: false,
             restart: None,
             states: count_checksums.into_iter().sum::<CountChecksum>().count,
             concrete_states: None,
@@ -283,6 +290,7 @@ impl RunResult {
             covers_hit: Vec::new(),
             covers_never_hit: Vec::new(),
             declaration_hashes: BTreeMap::new(),
+            doubts: Vec::new(),
             warnings: Vec::new(),
             printed: None,
             checker_version: CHECKER_VERSION.to_owned(),

@@ -237,7 +237,7 @@ impl RunResult {
         else {
             return self;
         };
-        if self.verdict == Verdict::Verified {
+        if self.verdict == Verdict::Verified || self.is_in_doubt {
             walks.warnings.push(HIDDEN_VIOLATION_WARNING.to_owned());
         }
         Self {

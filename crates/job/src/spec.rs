@@ -1,10 +1,10 @@
 //! What a user asks for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use fleetcheck_engine::{DeadlockMode, SearchOrder, Tuning};
-use fleetcheck_frontend::SourceFile;
+use fleetcheck_frontend::{DoubtName, SourceFile};
 use fleetcheck_simulation::WalkOptions;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -80,6 +80,9 @@ pub struct RunOptions {
     pub deadlock: Option<DeadlockMode>,
     pub skip_liveness: bool,
     pub max_depth: Option<u32>,
+    /// The doubts that do not prevent the verdict "verified".
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub allow: BTreeSet<DoubtName>,
     /// Search for a shortest schedule that hits the cover with this name.
     pub witness: Option<String>,
     /// Take random walks instead of a search.

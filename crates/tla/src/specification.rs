@@ -2,6 +2,8 @@
 
 use itertools::Itertools;
 
+use fleetcheck_frontend::{Doubt, DoubtName};
+
 use crate::{
     Definition, DefinitionId, Diagnostic, Expr, SourceFile, Span, SymbolTable, Value, VariableId,
 };
@@ -49,7 +51,9 @@ pub struct Specification {
     /// The state predicate of `--witness`. Its negation is the last of `invariants`.
     pub witness: Option<Named<Expr>>,
     pub check_deadlock: bool,
-    /// Likely mistakes that do not prevent a check.
+    /// The doubts that are known before a search.
+    pub doubts: Vec<Doubt>,
+    /// Likely mistakes that cannot make a verdict wrong.
     pub warnings: Vec<String>,
 }
 
@@ -195,6 +199,15 @@ impl Specification {
     pub fn refuse_conjunct(&self, span: Span) -> Box<Diagnostic> {
         let text = self.get_source_line(span);
         Diagnostic::unsupported(span, format!("the conjunct `{text}` of the SPECIFICATION"))
+    }
+
+    pub fn create_doubt(&self, name: DoubtName, span: Span, message: impl Into<String>) -> Doubt {
+        let file_name = &self.sources[span.file as usize].name;
+        Doubt::new(name, file_name, self.get_line_number(span), message)
+    }
+
+    pub(crate) fn add_doubt(&mut self, name: DoubtName, span: Span, message: impl Into<String>) {
+        self.doubts.push(self.create_doubt(name, span, message));
     }
 
     pub(crate) fn add_warning(&mut self, span: Span, message: &str) {

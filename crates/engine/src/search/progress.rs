@@ -51,6 +51,7 @@ pub fn describe_progress(search: &Search, compiled: &CompiledProblem) -> Progres
         has_symmetry: compiled.problem.symmetry.is_some(),
         execution: Some(describe_execution(search, compiled).into()),
         has_levels,
+        remarks: ledger.statistics.remarks.iter().cloned().collect(),
         depth: ledger.get_level_count().saturating_sub(1),
         state_count: ledger
             .convert_weight(audit.map_or(ledger.state_weight, |audit| audit.state_weight)),

@@ -71,7 +71,7 @@ pub fn run_diff(arguments: &DiffArguments) -> Result<ExitStatus> {
             format_headline(result)
         );
         ensure!(
-            result.verdict != Verdict::Incomplete,
+            result.verdict != Verdict::Incomplete || result.is_in_doubt,
             CommandError::Incomplete(message)
         );
     }

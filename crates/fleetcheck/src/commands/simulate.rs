@@ -9,7 +9,8 @@ use fleetcheck_job::{DEFAULT_MAX_DEPTH, WalkOptions, WalkStrategy};
 
 use super::check::execute_spec;
 use crate::arguments::{
-    ResourceArguments, RunArguments, TargetArguments, create_enum_parser, parse_assignment,
+    AllowArguments, ResourceArguments, RunArguments, TargetArguments, create_enum_parser,
+    parse_assignment,
 };
 use crate::exit::ExitStatus;
 use crate::model_files::ModelArguments;
@@ -55,6 +56,8 @@ pub struct SimulateArguments {
     #[arg(long)]
     skip_liveness: bool,
     #[command(flatten)]
+    allow: AllowArguments,
+    #[command(flatten)]
     resources: ResourceArguments,
     #[command(flatten)]
     target: TargetArguments,
@@ -68,6 +71,7 @@ pub fn run_simulate(arguments: &SimulateArguments) -> Result<ExitStatus> {
         constants: arguments.constants.clone(),
         deadlock: arguments.deadlock,
         skip_liveness: arguments.skip_liveness,
+        allow: arguments.allow.clone(),
         resources: arguments.resources.clone(),
         ..RunArguments::default()
     };

@@ -1,8 +1,8 @@
 //! The table of facts about a result, which the text and the HTML report share.
 
 use fleetcheck_job::{
-    AssumedFairness, CheckedProperty, LivenessKind, PartialOrderReduction, PropertyKind, RunResult,
-    SimulationSummary, Verdict, Violation,
+    AssumedFairness, CheckedProperty, Doubt, LivenessKind, PartialOrderReduction, PropertyKind,
+    RunResult, SimulationSummary, Verdict, Violation,
 };
 use itertools::Itertools;
 
@@ -27,6 +27,7 @@ pub fn list_facts(result: &RunResult) -> Vec<Fact> {
         .map(|constant| format!("{}={}", constant.name, constant.value));
     let mut facts = vec![
         ("detail", detail.collect()),
+        ("doubts", list_doubts(result)),
         ("warnings", result.warnings.clone()),
         ("model", vec![model]),
         ("configuration", files.collect()),
@@ -50,6 +51,14 @@ pub fn list_facts(result: &RunResult) -> Vec<Fact> {
     let summary = format!("{run}{}, fleetcheck {version}", time.unwrap_or_default());
     facts.push(("result", vec![summary]));
     facts
+}
+
+fn list_doubts(result: &RunResult) -> Vec<String> {
+    let format_doubt = |doubt: &Doubt| match doubt.is_allowed {
+        true => format!("{doubt}, allowed"),
+        false => doubt.to_string(),
+    };
+    result.doubts.iter().map(format_doubt).collect()
 }
 
 /// Joins `words` into lines of at most `VALUE_WIDTH` bytes, unless a word is longer.
@@ -101,7 +110,7 @@ fn list_search_facts(result: &RunResult) -> Vec<Fact> {
         .transitions
         .map(|count| HumanCount(count).to_string());
     let execution = crate::progress::list_execution_details(result.execution.as_ref());
-    let digest = (result.verdict != Verdict::Incomplete).then(|| result.state_digest.clone());
+    let digest = (result.is_conclusive()).then(|| result.state_digest.clone());
     vec![
         ("states", vec![states]),
         ("transitions", Vec::from_iter(transitions)),

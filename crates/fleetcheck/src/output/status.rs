@@ -90,6 +90,7 @@ pub fn format_live_run(status: &RunStatus) -> String {
                 .iter()
                 .map(|cause| format!("note: {cause}")),
         );
+        sections.extend(crate::progress::list_unsettled_doubts(progress));
         sections.push(format_levels(&status.levels));
         let rows = (live.workers.iter())
             .map(|worker| [vec![worker.node.to_string()], format_worker(worker)].concat());

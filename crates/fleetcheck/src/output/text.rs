@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::path::Path;
 
-use fleetcheck_job::{PropertyKind, RunResult, Verdict, Violation};
+use fleetcheck_job::{DoubtName, PropertyKind, RunResult, Verdict, Violation};
 use itertools::Itertools;
 
 use super::explanation::{format_explanation, list_causes};
@@ -39,6 +39,10 @@ pub fn format_result(result: &RunResult, source: ScheduleSource) -> String {
     sections.extend(format_printed_text(result));
     sections.push(format_facts(&list_facts(result)));
     sections.extend(traced.map(|_| format_replay_commands(result, source)));
+    sections.extend(result.is_in_doubt.then(|| {
+        let names = result.list_unsettled_doubts().join(",");
+        format!("Remove the cause of each doubt, or accept it with --allow {names}.")
+    }));
     sections.join("\n\n")
 }
 
@@ -63,7 +67,10 @@ pub fn format_printed_text(result: &RunResult) -> Option<String> {
 /// Formats the first line: the verdict with its bounds, or the property with its parameters.
 pub fn format_headline(result: &RunResult) -> String {
     if let Some(violation) = &result.violation {
-        return format_violation(violation);
+        return match result.verdict {
+            Verdict::Witness => format_violation(violation) + &format_assumptions(result),
+            _ => format_violation(violation),
+        };
     }
     let extent = match result.states {
         1 => "1 state".to_owned(),
@@ -81,6 +88,7 @@ pub fn format_headline(result: &RunResult) -> String {
                     false => format!("no violation in {walks}, which proves nothing"),
                 }
             }
+            _ if result.is_in_doubt => format!("no violation in {extent}"),
             (0, _) => "no level is finished".to_owned(),
             _ if is_safe => format!("safety holds in all {extent}"),
             (_, Some(depth)) => format!("finished depth {depth} with {extent}"),
@@ -98,11 +106,21 @@ pub fn format_headline(result: &RunResult) -> String {
     if result.bounds.safety_only {
         qualifiers += ", safety only";
     }
+    qualifiers += &format_assumptions(result);
     let depth = result.depth.map(|depth| format!(", depth {depth}"));
     format!(
         "Verified{qualifiers}: {extent}{}",
         depth.unwrap_or_default()
     )
+}
+
+/// Formats the part of a headline that states the allowed doubts.
+fn format_assumptions(result: &RunResult) -> String {
+    let format_doubt = |name: DoubtName| format!("{} [{name}]", name.describe_assumption());
+    match result.list_allowed_doubts().map(format_doubt).join(" and ") {
+        text if text.is_empty() => text,
+        text => format!(", assuming that {text}"),
+    }
 }
 
 pub fn format_violation(violation: &Violation) -> String {

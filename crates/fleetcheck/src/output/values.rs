@@ -26,10 +26,12 @@ pub fn list_changed_options(options: &RunOptions) -> Vec<String> {
         "skip_liveness",
         "max_depth",
         "witness",
+        "allow",
     ];
     let format_option = |name: &str| match (name, &values[name]) {
         ("symmetry", Value::Bool(true)) => "--symmetry on".to_owned(),
         ("symmetry", _) => "--symmetry off".to_owned(),
+        ("allow", _) => format!("--allow {}", options.allow.iter().format(",")),
         (_, Value::Bool(_)) => format!("--{}", name.replace('_', "-")),
         (_, Value::String(text)) if name != "witness" => format!("--{name} {text}"),
         (_, value) => format!("--{} {value}", name.replace('_', "-")),

@@ -2,13 +2,14 @@
 
 mod history;
 
+use std::collections::BTreeSet;
 use std::io::IsTerminal;
 use std::time::{Duration, Instant};
 
 use fleetcheck_cluster::NodeId;
 use fleetcheck_cluster::log::Run;
 use fleetcheck_engine::{Execution, Progress, Space, WalkProgress};
-use fleetcheck_job::escape_controls;
+use fleetcheck_job::{Doubt, escape_controls};
 use fleetcheck_protocol::status::{LiveStatus, WorkerState};
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 
@@ -45,6 +46,7 @@ pub struct ProgressDisplay {
     history: ProgressHistory,
     has_announced: bool,
     has_shown_causes: bool,
+    shown_doubts: BTreeSet<String>,
 }
 
 impl ProgressDisplay {
@@ -61,6 +63,7 @@ impl ProgressDisplay {
             history: ProgressHistory::default(),
             has_announced: false,
             has_shown_causes: false,
+            shown_doubts: BTreeSet::new(),
         }
     }
 
@@ -95,6 +98,11 @@ impl ProgressDisplay {
             );
             self.print_line(&text);
         }
+        for doubt in list_unsettled_doubts(progress) {
+            if self.shown_doubts.insert(doubt.clone()) {
+                self.print_line(&format!("[{} s] {doubt}", elapsed.as_secs()));
+            }
+        }
         let causes = get_causes(progress);
         if elapsed >= LOG_INTERVAL
             && !causes.is_empty()
@@ -127,6 +135,17 @@ impl Drop for ProgressDisplay {
             line.finish_and_clear();
         }
     }
+}
+
+/// Describes the doubts of a running search that `--allow` has not accepted.
+pub fn list_unsettled_doubts(progress: &Progress) -> impl Iterator<Item = String> {
+    let doubts = (progress.remarks.iter()).filter_map(|remark| Doubt::decode_remark(remark));
+    doubts.filter(|doubt| !doubt.is_allowed).map(|doubt| {
+        let name = doubt.name;
+        format!(
+            "doubt: {doubt}. Unless the run settles it, it needs --allow {name} to be verified."
+        )
+    })
 }
 
 /// Returns the progress of `run`, with the memory of all workers, and the health of the cluster.

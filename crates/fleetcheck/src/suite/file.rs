@@ -13,7 +13,7 @@ use serde::Deserialize;
 
 use super::sweep::{Point, format_value, list_points};
 use super::{Case, Expectation};
-use crate::arguments::{ResourceArguments, RunArguments, Switch};
+use crate::arguments::{AllowArguments, ResourceArguments, RunArguments, Switch};
 use crate::exit::CommandError;
 use crate::files::read_text_file;
 use crate::model_files::{ModelArguments, list_model_paths};
@@ -55,6 +55,8 @@ struct Entry {
     skip_liveness: bool,
     max_depth: Option<u32>,
     witness: Option<String>,
+    #[serde(default)]
+    allow: AllowArguments,
     walks: Option<NonZeroU64>,
     seed: Option<u64>,
     verdict: Verdict,
@@ -239,6 +241,7 @@ impl Entry {
             skip_liveness: self.skip_liveness,
             max_depth: self.max_depth.filter(|_| self.walks.is_none()),
             witness: self.witness.clone(),
+            allow: self.allow.clone(),
             resources: resources.clone(),
         }
     }

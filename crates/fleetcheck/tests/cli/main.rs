@@ -17,6 +17,7 @@ mod deletion;
 mod diff;
 mod distributed_results;
 mod documentation;
+mod doubts;
 mod edited_models;
 mod fairness;
 mod input;

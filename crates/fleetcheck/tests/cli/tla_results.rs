@@ -116,7 +116,7 @@ Rises == <>(n = 1)";
 }
 
 #[test]
-fn an_edited_operator_or_operand_of_an_algorithm_gives_a_warning() {
+fn an_edited_operator_or_operand_of_an_algorithm_raises_a_doubt() {
     let algorithm = r"(* --algorithm Main {
   variables count = -1, limit = 2, isDone = FALSE;
   process (Worker \in {1}) {
@@ -180,8 +180,10 @@ Next == \E self \in {1} : Worker(self)
     ] {
         let body = format!("{}\n{translation}", algorithm.replacen(old, new, 1));
         let sandbox = create_sandbox(&body, "INIT Init NEXT Next CHECK_DEADLOCK FALSE");
-        let result = sandbox.run_command("check Main.tla --json", 0).parse_json();
-        match (result["warnings"][0].as_str(), expected) {
+        let result = sandbox
+            .run_command("check Main.tla --json --allow all", 0)
+            .parse_json();
+        match (result["doubts"][0]["message"].as_str(), expected) {
             (Some(warning), Some(expected)) => assert!(warning.contains(expected), "{warning}"),
             (warning, _) => assert_eq!(warning, expected, "after the edit to `{new}`"),
         }
@@ -244,16 +246,15 @@ fn an_argument_from_outside_an_instance_keeps_its_mapping_under_enabled() {
 }
 
 #[test]
-fn reordered_statements_of_an_algorithm_give_a_warning() {
+fn reordered_statements_of_an_algorithm_raise_a_doubt() {
     let body = r"(* --algorithm Main { variables a = 0, b = 0; { loop: while (TRUE) { b := a; a := 1 } } } *)
 \* BEGIN TRANSLATION
 VARIABLES a, b
 Init == a = 0 /\ b = 0
 Next == a' = 1 /\ b' = a'
 \* END TRANSLATION";
-    let output =
-        create_sandbox(body, "INIT Init NEXT Next").run_command("check Main.tla --json", 0);
-    assert!(output.parse_json()["warnings"][0].is_string(), "no warning");
+    let output = create_sandbox(body, "INIT Init NEXT Next").run_command("check Main.tla", 2);
+    crate::support::assert_contains(&output.stderr, "[stale-translation]");
 }
 
 #[test]
@@ -315,7 +316,7 @@ IsSmall == x < 2";
 }
 
 #[test]
-fn an_edit_of_the_control_flow_or_a_declaration_of_an_algorithm_gives_a_warning() {
+fn an_edit_of_the_control_flow_or_a_declaration_of_an_algorithm_raises_a_doubt() {
     let text = include_str!("../fixtures/translated_algorithm.tla");
     for (old, new) in [
         ("", ""),
@@ -338,9 +339,9 @@ fn an_edit_of_the_control_flow_or_a_declaration_of_an_algorithm_gives_a_warning(
     ] {
         let sandbox = create_sandbox("", "SPECIFICATION Spec CONSTANT defaultInitValue = none");
         sandbox.write_file("Main.tla", text.replacen(old, new, 1));
-        let mut command = sandbox.create_command("check Main.tla --max-depth 1 --json");
+        let mut command = sandbox.create_command("check Main.tla --max-depth 1 --json --allow all");
         let result = crate::support::Output::from(command.output().unwrap()).parse_json();
-        let warning = result["warnings"][0].as_str().unwrap_or_default();
+        let warning = result["doubts"][0]["message"].as_str().unwrap_or_default();
         assert_eq!(
             warning.contains("where the translation differs"),
             old != new,
@@ -349,35 +350,35 @@ fn an_edit_of_the_control_flow_or_a_declaration_of_an_algorithm_gives_a_warning(
     }
 }
 
-/// Asserts that `text` has a warning about its translation only after `old` is replaced by `new`.
-fn assert_edit_warns(text: &str, old: &str, new: &str) {
+/// Asserts that `text` is refused for its translation only after `old` is replaced by `new`.
+fn assert_edit_is_refused(text: &str, old: &str, new: &str) {
     for (text, is_stale) in [(text, false), (&text.replacen(old, new, 1), true)] {
         let sandbox = create_sandbox("", "SPECIFICATION Spec");
         sandbox.write_file("Main.tla", text);
-        let result = sandbox.run_command("check Main.tla --json", 0).parse_json();
-        let has_warning = result["warnings"].to_string().contains("translation");
-        assert_eq!(has_warning, is_stale, "is_stale = {is_stale}: {text}");
+        let output = sandbox.run_command("check Main.tla", if is_stale { 2 } else { 0 });
+        let has_doubt = output.stderr.contains("[stale-translation]");
+        assert_eq!(has_doubt, is_stale, "is_stale = {is_stale}: {text}");
     }
 }
 
 #[test]
-fn an_edit_of_the_fairness_of_an_algorithm_gives_a_warning() {
+fn an_edit_of_the_fairness_of_an_algorithm_raises_a_doubt() {
     let text = include_str!("../fixtures/shared_procedure.tla");
-    assert_edit_warns(text, "toggle:+", "toggle:");
+    assert_edit_is_refused(text, "toggle:+", "toggle:");
 }
 
 #[test]
 fn fairness_is_compared_under_the_translator_option_nof() {
     let text = include_str!("../fixtures/generated_labels.tla");
-    assert_edit_warns(text, "--fair algorithm", "--algorithm");
+    assert_edit_is_refused(text, "--fair algorithm", "--algorithm");
     let text = include_str!("../fixtures/shared_procedure.tla");
-    assert_edit_warns(text, "(* --", "(* PlusCal options (nof) --");
+    assert_edit_is_refused(text, "(* --", "(* PlusCal options (nof) --");
 }
 
 #[test]
-fn a_tail_call_gives_a_warning_only_after_an_edit() {
+fn a_tail_call_raises_a_doubt_only_after_an_edit() {
     let text = include_str!("../fixtures/tail_calls.tla");
-    assert_edit_warns(text, "call Retry(n)", "call Retry(n + 1)");
+    assert_edit_is_refused(text, "call Retry(n)", "call Retry(n + 1)");
 }
 
 /// The translator applies the first spelling of each pair as `wf`, and not the second.
@@ -392,7 +393,7 @@ fn translator_options_are_read_as_the_translator_does() {
         ),
     ] {
         let text = include_str!("../fixtures/tail_calls.tla");
-        assert_edit_warns(
+        assert_edit_is_refused(
             &text.replace("PlusCal options (wf)", applied),
             applied,
             ignored,
@@ -402,16 +403,16 @@ fn translator_options_are_read_as_the_translator_does() {
 
 /// After this edit, the translator adds a label before the loop.
 #[test]
-fn a_missing_generated_label_gives_a_warning() {
+fn a_missing_generated_label_raises_a_doubt() {
     let text = include_str!("../fixtures/labeling_rules.tla");
-    assert_edit_warns(text, "Inner(0); while", "Inner(0); skip; while");
+    assert_edit_is_refused(text, "Inner(0); while", "Inner(0); skip; while");
 }
 
 /// After this edit, the translator puts both assignments into one step.
 #[test]
-fn an_obsolete_generated_label_gives_a_warning() {
+fn an_obsolete_generated_label_raises_a_doubt() {
     let text = include_str!("../fixtures/generated_labels.tla");
-    assert_edit_warns(text, "x := 1 }; y := 1", "x := 1; y := 1 }");
+    assert_edit_is_refused(text, "x := 1 }; y := 1", "x := 1; y := 1 }");
 }
 
 #[test]
@@ -463,5 +464,5 @@ Small == x < 1"#;
 fn translator_options_must_follow_the_word_pluscal() {
     let text = include_str!("../fixtures/shared_procedure.tla");
     let text = text.replace("(* --", "(* Other options (wfNext) --");
-    assert_edit_warns(&text, "Other options", "PlusCal options");
+    assert_edit_is_refused(&text, "Other options", "PlusCal options");
 }

@@ -143,6 +143,7 @@ fn create_outline(model: &TypedModel, variables: Vec<String>) -> Outline {
         )
     });
     Outline {
+        doubts: Vec::new(),
         warnings: Vec::new(),
         notation: Notation::Murphi,
         variables,

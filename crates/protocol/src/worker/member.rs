@@ -144,7 +144,7 @@ impl EpochMember {
             StepResult::Report(report) => self.enter_barrier(report, effects.metrics.compute_time),
             StepResult::Advanced(advance, progress) => {
                 if let Some((reporter, progress)) = self.reporter.as_mut().zip(progress) {
-                    reporter.record_round(self.last_round_cost, progress, effects.now);
+                    reporter.record_round(self.last_round_cost, *progress, effects.now);
                 }
                 self.next_step = match advance {
                     Advance::Continue(update) => {

@@ -59,7 +59,7 @@ pub(super) enum StepResult {
         has_more: bool,
     },
     Report(Vec<u8>),
-    Advanced(Advance, Option<Progress>),
+    Advanced(Advance, Option<Box<Progress>>),
     Encoded(Outcome),
 }
 
@@ -202,7 +202,10 @@ fn execute_step(
             needs_progress,
         } => {
             let advance = participant.advance_round(&merged_report)?;
-            StepResult::Advanced(advance, needs_progress.then(|| participant.get_progress()))
+            StepResult::Advanced(
+                advance,
+                needs_progress.then(|| participant.get_progress().into()),
+            )
         }
         RoundStep::EncodeResult(summary) => {
             StepResult::Encoded(match search.encode_result(*summary) {

@@ -308,6 +308,7 @@ pub fn create_outline(
             false => DeadlockMode::Off,
         },
         liveness_off_reason: None,
+        doubts: specification.doubts.clone(),
         warnings: specification.warnings.clone(),
     }
 }

@@ -9,6 +9,7 @@ mod statements;
 mod steps;
 mod term;
 
+use fleetcheck_frontend::DoubtName;
 use itertools::Itertools;
 
 use self::matcher::Matcher;
@@ -16,10 +17,10 @@ use crate::syntax::lexer::{TokenKind, tokenize_text};
 use crate::syntax::{Cursor, parse_module};
 use crate::{Span, Specification};
 
-/// The number of characters of the algorithm that a warning quotes.
+/// The number of characters of the algorithm that a doubt quotes.
 const EXCERPT_LENGTH: usize = 60;
 
-/// Adds a warning for each source file whose translation is stale.
+/// Adds a doubt for each source file whose translation is stale.
 pub(crate) fn check_translations(specification: &mut Specification) {
     for file in 0..specification.sources.len() {
         if let Some((offset, reason)) = find_mismatch(&specification.sources[file].text) {
@@ -31,7 +32,7 @@ pub(crate) fn check_translations(specification: &mut Specification) {
             let message = format!(
                 "{reason}; only the translation is checked, so run the PlusCal translator again"
             );
-            specification.add_warning(span, &message);
+            specification.add_doubt(DoubtName::StaleTranslation, span, message);
         }
     }
 }

@@ -1,0 +1,67 @@
+//! A run with an unsettled doubt is not verified, unless `--allow` accepts it.
+
+use crate::support::{Sandbox, assert_contains};
+
+const STALE_ALGORITHM: &str = r"(* --algorithm Main { variables a = 0; { loop: while (TRUE) { a := 2 } } } *)
+\* BEGIN TRANSLATION
+VARIABLES a
+Init == a = 0
+Next == a' = 1
+\* END TRANSLATION";
+
+pub fn create_sandbox(body: &str, config: &str) -> Sandbox {
+    let sandbox = Sandbox::new("");
+    sandbox.write_module("Main", body);
+    sandbox.write_file("Main.cfg", config);
+    sandbox
+}
+
+pub fn write_suite(sandbox: &Sandbox, keys: &str) {
+    let entry = "name = \"main\"\nmodel = \"Main.tla\"\nverdict = \"verified\"";
+    sandbox.write_file(
+        "suite.toml",
+        format!("version = 1\n[[run]]\n{entry}\n{keys}"),
+    );
+}
+
+#[test]
+fn a_doubt_that_is_known_before_the_search_is_refused() {
+    let sandbox = create_sandbox(STALE_ALGORITHM, "INIT Init NEXT Next");
+    write_suite(&sandbox, "");
+    for command in [
+        "check Main.tla",
+        "check Main.tla --allow symmetry,view",
+        "simulate Main.tla --walks 1",
+        "suite suite.toml",
+    ] {
+        let output = sandbox.run_command(command, 2);
+        assert_contains(&output.stderr, "Main.tla:4: ");
+        assert_contains(&output.stderr, "--allow stale-translation");
+    }
+}
+
+#[test]
+fn the_headline_states_an_allowed_doubt() {
+    let expected = "Verified, assuming that the PlusCal translation is the intended one \
+                    [stale-translation]: 2 states";
+    let sandbox = create_sandbox(STALE_ALGORITHM, "INIT Init NEXT Next");
+    for command in [
+        "check Main.tla --allow view,stale-translation",
+        "check Main.tla --allow all --local-cluster 2",
+        "report 1",
+    ] {
+        assert_eq!(sandbox.run_command(command, 0).get_first_line(), expected);
+    }
+    write_suite(&sandbox, "allow = [\"stale-translation\"]");
+    assert_contains(&sandbox.run_command("suite suite.toml", 0).stdout, expected);
+    sandbox.run_command("simulate Main.tla --walks 1 --allow all", 3);
+}
+
+#[test]
+fn an_unknown_doubt_name_is_refused() {
+    let sandbox = create_sandbox(STALE_ALGORITHM, "INIT Init NEXT Next");
+    write_suite(&sandbox, "allow = [\"all\", \"stale\"]");
+    for command in ["check Main.tla --allow all,stale", "suite suite.toml"] {
+        assert_contains(&sandbox.run_command(command, 2).stderr, "stale-translation");
+    }
+}

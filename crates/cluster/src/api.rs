@@ -9,11 +9,18 @@ use fleetcheck_protocol::status::LiveStatus;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{NodeConfig, Role, VoterPolicy};
-use crate::log::{Leader, Run, RunHandle, RunPhase, RunSummary, Selection, Submission};
+use crate::log::{
+    Leader, LogState, RestoreAction, RestoredRun, Run, RunHandle, RunIdSet, RunPhase, RunSummary,
+    Selection, Submission, UsedIds,
+};
 use crate::{Generation, NodeId};
 
-/// The limit on a request, and so on a model, in MiB.
+/// The limit on a submission, and so on a model, in MiB.
 pub const MAX_REQUEST_MIB: usize = 16;
+/// The limit on any request. A restored run holds a model and a result.
+pub(crate) const MAX_FRAME_BYTES: usize = 320 << 20;
+/// A page of a backup or of a restore holds this much, or one more run.
+pub(crate) const PAGE_BYTES: usize = 1 << 20;
 pub(crate) const MAX_RESPONSE_BYTES: usize = 1 << 30;
 /// The time for which a node that knows no leader waits for one before it answers.
 pub(crate) const LOCATE_WAIT: Duration = Duration::from_millis(500);
@@ -51,6 +58,15 @@ pub(crate) enum Request {
     SelectRuns(Selection),
     /// Asks for [`Response::Pong`] with this padding.
     Ping(Vec<u8>),
+    /// Asks for the ended runs other than these.
+    ReadBackupPage(RunIdSet),
+    Seal,
+    ReserveIds(Arc<UsedIds>),
+    RestoreRuns {
+        runs: Vec<RestoredRun>,
+        /// From the last [`Response::DeletedCount`], or `None` for a dry run.
+        deleted_count: Option<u64>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -83,6 +99,26 @@ pub(crate) enum Response {
     /// The leader cannot answer yet, for this reason. The request may have taken effect.
     Unavailable(String),
     Pong(Vec<u8>),
+    BackupPage(Box<BackupPage>),
+    Sealed,
+    /// The number of runs that the log has ever deleted.
+    DeletedCount(u64),
+    Restored(Vec<RestoreReport>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct BackupPage {
+    pub runs: Vec<Run>,
+    /// Only in the last page.
+    pub state: Option<LogState>,
+}
+
+/// What a restore has done with one run, or would do.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RestoreReport {
+    pub action: RestoreAction,
+    /// The handle in the cluster, unless a dry run would add the run.
+    pub handle: Option<RunHandle>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

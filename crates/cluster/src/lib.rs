@@ -22,3 +22,4 @@ pub use fleetcheck_protocol::{NodeId, RunId};
 pub use generation::Generation;
 #[cfg(feature = "fuzzing")]
 pub use raft::fuzzing;
+pub use store::{BackupSummary, LogCopy, read_backup_cluster};

@@ -15,11 +15,10 @@ use redb::Durability;
 
 use crate::RunId;
 use crate::log::{
-    LogState, Outcome, Run, RunIdSet, RunSummary, Selection, SelectionError, Submission,
+    Outcome, Run, RunHandle, RunIdSet, RunSummary, Selection, SelectionError, Submission,
 };
-use crate::store::{Store, remove_runs, write_record};
+use crate::store::{DELETED_RECORD, LOCAL_OWNER, Store, remove_runs, write_record};
 
-const DELETED_RECORD: &str = "deleted";
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A stopped command still saves its run if it gets the lock within this time.
 const STOPPED_LOCK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -28,6 +27,15 @@ const STOPPED_LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Debug, thiserror::Error)]
 #[error("cannot write {}", .0.display())]
 pub struct UnwritableLock(PathBuf);
+
+/// One node may lag, so only its cluster can say which runs there are.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{} is the data directory of a node; pass --cluster instead, or list the runs of its log with \
+     `fleetcheck cluster restore --dry-run`",
+    .0.display()
+)]
+pub struct NodeDirectory(PathBuf);
 
 pub struct LocalLog {
     pub path: PathBuf,
@@ -50,7 +58,7 @@ impl LocalLog {
     /// Saves a run that has ended. It is durable on return.
     pub fn save_run(&self, submission: Submission, outcome: Outcome) -> Result<Run> {
         self.with_store(|store| {
-            let id = read_state(store)?.last_run_id + 1;
+            let id = store.read_local_state()?.last_run_id + 1;
             let run = Run {
                 epoch: 1,
                 outcome: Some(outcome),
@@ -70,24 +78,36 @@ impl LocalLog {
         self.read_store(|store| store.read_summaries(max_count, &RunIdSet::new()))
     }
 
-    /// Deletes the runs of `selection` and returns their ids, or else why it is invalid.
-    pub fn delete_runs(&self, selection: &Selection) -> Result<Result<Vec<RunId>, SelectionError>> {
+    /// Deletes the runs of `selection` and returns their handles, or else why it is invalid.
+    pub fn delete_runs(
+        &self,
+        selection: &Selection,
+    ) -> Result<Result<Vec<RunHandle>, SelectionError>> {
+        self.refuse_node_directory()?;
         self.with_store(|store| {
-            let mut state = read_state(store)?;
-            let ids = (store.select_runs(&state, selection)?)
-                .map(|handles| Vec::from_iter(handles.iter().map(|handle| handle.id)));
-            (state.deleted_runs).extend(ids.iter().flatten().map(|&id| id..=id));
+            let mut state = store.read_local_state()?;
+            let handles = store.select_runs(&state, selection)?;
+            (state.deleted_runs).extend(handles.iter().flatten().map(|it| it.id..=it.id));
             store.write(Durability::Immediate, |transaction| {
                 remove_runs(transaction, &state.deleted_runs)?;
                 write_record(transaction, DELETED_RECORD, &state.deleted_runs)
             })?;
             store.shrink_file()?;
-            Ok(ids)
+            Ok(handles)
         })
+    }
+
+    fn refuse_node_directory(&self) -> Result<(), NodeDirectory> {
+        let mut node_logs = ["log.redb", "log-4.redb"].into_iter();
+        match !self.path.exists() && node_logs.any(|name| self.path.with_file_name(name).exists()) {
+            true => Err(NodeDirectory(self.path.with_file_name(""))),
+            false => Ok(()),
+        }
     }
 
     /// A log that does not exist is empty, and is not created.
     fn read_store<T: Default>(&self, read: impl FnOnce(&Store) -> Result<T>) -> Result<T> {
+        self.refuse_node_directory()?;
         match self.path.try_exists() {
             Ok(false) => Ok(T::default()),
             _ => self.with_store(read),
@@ -111,23 +131,9 @@ impl LocalLog {
             );
             std::thread::sleep(LOCK_POLL_INTERVAL);
         }
-        let store = Store::open(&self.path, "local runs")?;
+        let store = Store::open(&self.path, LOCAL_OWNER)?;
         action(&store).with_context(|| format!("cannot use the log {}", self.path.display()))
     }
-}
-
-fn read_state(store: &Store) -> Result<LogState> {
-    let deleted_runs: RunIdSet = store.read_record(DELETED_RECORD)?.unwrap_or_default();
-    let last_stored = store
-        .read_summaries(1, &deleted_runs)?
-        .pop()
-        .map(|summary| summary.id);
-    let last_deleted = deleted_runs.last().map(|range| *range.end());
-    Ok(LogState {
-        last_run_id: last_stored.max(last_deleted).unwrap_or(0),
-        deleted_runs,
-        ..LogState::default()
-    })
 }
 
 #[cfg(test)]

@@ -3,6 +3,8 @@
 //! Every answer waits until a quorum confirms this leader, so an isolated leader returns nothing that
 //! is out of date.
 
+mod backup;
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +13,7 @@ use fleetcheck_protocol::status::LiveStatus;
 use tokio::time::{Instant, timeout};
 
 use crate::api::{
-    ATTEMPT_TIMEOUT, ClusterStatus, LOCATE_WAIT, MAX_REQUEST_MIB, MAX_RESPONSE_BYTES, Request,
+    ATTEMPT_TIMEOUT, ClusterStatus, LOCATE_WAIT, MAX_FRAME_BYTES, MAX_RESPONSE_BYTES, Request,
     Response, RunStatus, summarize_run,
 };
 use crate::log::{
@@ -44,7 +46,7 @@ impl Server {
         has_node_credential: bool,
     ) -> io::Result<()> {
         let (mut reader, mut writer) = split_into_frames(stream, MAX_RESPONSE_BYTES);
-        reader.set_max_frame_bytes(MAX_REQUEST_MIB << 20);
+        reader.set_max_frame_bytes(MAX_FRAME_BYTES);
         let mut answered_at = Instant::now();
         loop {
             let request = timeout(IDLE_TIMEOUT, reader.receive_message()).await??;
@@ -65,7 +67,8 @@ impl Server {
                     response @ (Response::Submitted(_)
                     | Response::Run(_)
                     | Response::Runs(_)
-                    | Response::Deleted),
+                    | Response::Deleted
+                    | Response::Restored(_)),
                 ) => (self.member.wait_for_copies().await)
                     .map_or_else(Response::Unavailable, |()| response),
                 Ok(response) => response,
@@ -74,9 +77,11 @@ impl Server {
                         .map(|leader| leader.address),
                 },
                 Err(RequestError::UnknownRun(run)) if run.has_checksum() => Response::LostRun(run),
-                Err(error @ RequestError::Log(ProposeError::Rejected(Rejection::QueueFull))) => {
-                    Response::Overloaded(error.to_string())
-                }
+                Err(
+                    error @ RequestError::Log(ProposeError::Rejected(
+                        Rejection::QueueFull | Rejection::Sealed,
+                    )),
+                ) => Response::Overloaded(error.to_string()),
                 Err(RequestError::Storage(error)) => return Err(error),
                 Err(error) => Response::Refused(error.to_string()),
             };
@@ -110,18 +115,28 @@ impl Server {
                 node_count,
                 ..
             } => self.describe_leader(&generation, node_count).await,
-            Request::SelectRuns(selection) => {
+            Request::SelectRuns(mut selection) => {
+                if let Selection::Runs(handles) = &mut selection {
+                    *handles = self.resolve_handles(handles).await?;
+                }
                 self.select_runs(selection).await.map(Response::Selected)
             }
             Request::DeleteRuns(handles) => self.delete_runs(handles).await,
             Request::Submit(submission) => self.submit_run(submission).await,
             Request::GetRun { run, wait } => {
-                let run = self.resolve_handle(run).await?;
+                let run = self.resolve_handles(&[run]).await?[0];
                 self.wait_for_run(run, wait.min(IDLE_TIMEOUT)).await
             }
             Request::Cancel(run) => self.cancel_run(run).await,
             Request::ListRuns { max_count } => self.list_runs(max_count).await,
             Request::Ping(padding) => Ok(Response::Pong(padding)),
+            Request::ReadBackupPage(known_ids) => self.read_backup_page(known_ids).await,
+            Request::Seal => self.seal_log().await,
+            Request::ReserveIds(ids) => self.reserve_ids(ids).await,
+            Request::RestoreRuns {
+                runs,
+                deleted_count,
+            } => self.restore_runs(runs, deleted_count).await,
             Request::GetStatus => self.get_status().await,
             Request::AddNodes(nodes) => self
                 .member
@@ -169,14 +184,19 @@ impl Server {
         })
     }
 
+    /// Refuses new runs, so that the remaining room is left for the results of the queue, and for deletions.
+    fn report_disk_shortage(&self) -> Option<Response> {
+        let nodes = self.member.find_disk_shortage()?;
+        Some(Response::Overloaded(format!(
+            "the disks of the nodes {nodes:?} are nearly full; free space there, or delete old runs"
+        )))
+    }
+
     async fn submit_run(&self, submission: Arc<Submission>) -> Result<Response, RequestError> {
-        // The remaining room is for the results of the runs in the queue, and for deletions.
-        if let Some(nodes) = self.member.find_disk_shortage()
+        if let Some(response) = self.report_disk_shortage()
             && (self.get_state().recent_requests.find_response(&submission)).is_none()
         {
-            return Ok(Response::Overloaded(format!(
-                "the disks of the nodes {nodes:?} are nearly full; free space there, or delete old runs"
-            )));
+            return Ok(response);
         }
         let memory_limit = self.scheduler.get_min_memory_limit();
         let command = Command::Submit {
@@ -203,7 +223,6 @@ impl Server {
     }
 
     async fn cancel_run(&self, run: RunHandle) -> Result<Response, RequestError> {
-        let run = self.resolve_handle(run).await?;
         self.wait_for_run(run, Duration::ZERO).await?;
         let get_progress = || {
             self.scheduler
@@ -238,13 +257,19 @@ impl Server {
         self.get_run(run).await
     }
 
-    /// Returns `handle` with the current id of its run.
-    async fn resolve_handle(&self, handle: RunHandle) -> io::Result<RunHandle> {
-        let state = self.get_state();
-        (self
-            .member
-            .read_store(move |store| store.resolve_handle(&state, handle)))
-        .await
+    /// Returns `handles` with the current ids of their runs.
+    async fn resolve_handles(&self, handles: &[RunHandle]) -> Result<Vec<RunHandle>, RequestError> {
+        let (state, handles) = (self.get_state(), handles.to_vec());
+        let resolve = move |store: &Store| {
+            let handles = handles
+                .into_iter()
+                .map(|it| store.resolve_handle(&state, it));
+            let handles = handles.collect::<anyhow::Result<Vec<_>>>()?.into_iter();
+            Ok(handles
+                .map(|it| state.ids.resolve_handle(it))
+                .collect::<Result<_, _>>())
+        };
+        Ok(self.member.read_store(resolve).await??)
     }
 
     fn get_state(&self) -> Arc<LogState> {
@@ -262,7 +287,8 @@ impl Server {
                 status.elapsed = status.elapsed.max(Duration::from_millis(age_ms));
             }
         }
-        for run in (state.queue.iter()).filter(|run| run.epoch != 0 && run.announcement.is_none()) {
+        let runs = state.queue.iter().filter(|_| !state.is_sealed);
+        for run in runs.filter(|run| run.epoch != 0 && run.announcement.is_none()) {
             let walks = live.get_progress(run.id).and_then(|it| it.walks.as_ref());
             if let Some(walks) = walks.filter(|walks| walks.violation.is_some()) {
                 let command = Command::AnnounceViolation {
@@ -301,6 +327,9 @@ impl Server {
         let run =
             (run.filter(|run| handle.matches(run))).ok_or(RequestError::UnknownRun(handle))?;
         let live = match run.outcome {
+            None if self.get_state().is_sealed => {
+                return Err(ProposeError::from(Rejection::Sealed).into());
+            }
             None => self.read_live_status(Some(run.id)).await?,
             Some(_) => LiveStatus::default(),
         };

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use fleetcheck_cluster::client::ClientError;
-use fleetcheck_cluster::local::UnwritableLock;
+use fleetcheck_cluster::local::{NodeDirectory, UnwritableLock};
 use fleetcheck_cluster::log::SelectionError;
 use fleetcheck_job::{JobError, Verdict};
 
@@ -86,7 +86,7 @@ pub fn classify_error(error: &anyhow::Error) -> ExitStatus {
         (Some(CommandError::Invalid(_)), _) | (_, Some(JobError::Invalid(_))) => {
             ExitStatus::Invalid
         }
-        _ if error.is::<UnwritableLock>() => ExitStatus::Invalid,
+        _ if error.is::<UnwritableLock>() || error.is::<NodeDirectory>() => ExitStatus::Invalid,
         _ => ExitStatus::Internal,
     }
 }

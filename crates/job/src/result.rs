@@ -30,7 +30,9 @@ pub struct RunResult {
     pub saved: bool,
     /// The id of the run in the log. The reader of the log sets it.
     pub run_id: Option<u64>,
-    /// The reader of the log sets this field and the next two.
+    /// Names the run in every log that holds it. The reader of the log sets this field and the next three.
+    #[serde(default)]
+    pub handle: Option<String>,
     #[serde(default)]
     pub submitter: Option<String>,
     /// From 1, while the run waits for a worker.
@@ -204,6 +206,11 @@ pub struct RuleCoverage {
 }
 
 impl RunResult {
+    /// Returns the handle of the run, or its id in a result file of version 0.3.0 or earlier.
+    pub fn get_reference(&self) -> Option<String> {
+        (self.handle.clone()).or(self.run_id.map(|id| id.to_string()))
+    }
+
     /// Returns the content of the schedule file, if the result has a counterexample or a witness.
     pub fn get_schedule(&self) -> Option<&str> {
         self.violation.as_ref()?.schedule.as_deref()
@@ -249,6 +256,7 @@ impl RunResult {
             verdict: Verdict::Incomplete,
             saved: false,
             run_id: None,
+            handle: None,
             submitter: None,
             queue_position: None,
             queued_ms: None,

@@ -9,7 +9,8 @@ use crate::history::{Request, RunId, get_run_id};
 use crate::workload::References;
 
 /// Fields that may differ between two runs of one workload. Every other field must be equal.
-const RUN_SPECIFIC_FIELDS: [&str; 8] = [
+const RUN_SPECIFIC_FIELDS: [&str; 9] = [
+    "handle",
     "submitter",
     "queued_ms",
     "run_id",

@@ -1,5 +1,6 @@
 //! A blocking client of a cluster. It finds the leader, and retries across leader changes.
 
+mod backup;
 mod session;
 mod transfer;
 
@@ -16,7 +17,7 @@ use crate::api::{ClusterStatus, MAX_REQUEST_MIB, Request, Response, RunStatus};
 use crate::config::{ClusterConfig, NodeConfig};
 use crate::log::{RunHandle, RunSummary, Selection, Submission};
 use crate::net::{Network, Principal};
-use crate::{Generation, NodeId, RunId};
+use crate::{Generation, NodeId};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_REQUEST_TIME: Duration = Duration::from_millis(800);
@@ -36,8 +37,8 @@ pub enum ClientError {
     #[error("{0}")]
     Overloaded(String),
     #[error(
-        "the leader's log has no run {0}; if nodes were restored or wiped, it returns once a node \
-         that holds it has rejoined the cluster"
+        "the leader's log has no run {0}; if a backup or an old disk holds it, `fleetcheck cluster \
+         restore` adds it"
     )]
     LostRun(RunHandle),
 }
@@ -130,11 +131,9 @@ impl Client {
     }
 
     /// Ends the run unless it has ended already, and returns it.
-    pub fn cancel_run(&mut self, mut run: RunHandle) -> Result<RunStatus, ClientError> {
-        // A delayed request must not cancel a later run that gets this id.
-        if !run.has_checksum() {
-            run = self.wait_for_run(run, Duration::ZERO)?.run.get_handle();
-        }
+    pub fn cancel_run(&mut self, run: RunHandle) -> Result<RunStatus, ClientError> {
+        // A delayed request must not cancel a later run that gets this id or this alias.
+        let run = self.wait_for_run(run, Duration::ZERO)?.run.get_handle();
         self.call(Request::Cancel(run), extract_run)
     }
 
@@ -146,8 +145,8 @@ impl Client {
         })
     }
 
-    /// Deletes the runs of `selection`, and returns their ids.
-    pub fn delete_runs(&mut self, selection: Selection) -> Result<Vec<RunId>, ClientError> {
+    /// Deletes the runs of `selection`, and returns their handles.
+    pub fn delete_runs(&mut self, selection: Selection) -> Result<Vec<RunHandle>, ClientError> {
         let handles = self.call(Request::SelectRuns(selection), |response| match response {
             Response::Selected(handles) => Some(handles),
             _ => None,
@@ -157,7 +156,7 @@ impl Client {
                 matches!(response, Response::Deleted).then_some(())
             })?;
         }
-        Ok(handles.iter().map(|handle| handle.id).collect())
+        Ok(handles)
     }
 
     pub fn get_status(&mut self) -> Result<ClusterStatus, ClientError> {

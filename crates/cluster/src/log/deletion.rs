@@ -29,7 +29,14 @@ impl Tombstones {
         }
     }
 
-    pub(super) fn get_checksum(&self, id: RunId) -> Option<u32> {
+    pub(crate) fn iter_handles(&self) -> impl Iterator<Item = RunHandle> {
+        self.0.iter().map(|(&id, &checksum)| RunHandle {
+            id,
+            key_checksum: Some(checksum),
+        })
+    }
+
+    pub(crate) fn get_checksum(&self, id: RunId) -> Option<u32> {
         self.0.get(&id).copied()
     }
 
@@ -53,13 +60,18 @@ pub enum SelectionError {
     UnknownRun(RunHandle),
     #[error("run {0} has not ended; cancel it first")]
     UnfinishedRun(RunHandle),
+    #[error(
+        "the id {0} is ambiguous, because a restored log may have given it to another run; pass the \
+         handle, which `fleetcheck runs` lists"
+    )]
+    AmbiguousId(RunId),
 }
 
 impl From<SelectionError> for RequestError {
     fn from(error: SelectionError) -> Self {
         match error {
             SelectionError::UnknownRun(handle) => Self::UnknownRun(handle),
-            SelectionError::UnfinishedRun(_) => Self::Invalid(error.to_string()),
+            _ => Self::Invalid(error.to_string()),
         }
     }
 }

@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 use super::{Run, Submission};
 use crate::RunId;
 
-/// Written as `ID-CHECKSUM`, or as `ID` for whichever run has that id.
+/// Written as `ID-CHECKSUM`, or as `ID` for the run that has that id.
 ///
-/// A log that was restored from an old copy assigns ids again, so an id alone can select the
-/// verdict of another model. The checksum of the submission's key and request id prevents that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Every log counts from 1, so an id alone can select the verdict of another model in another log.
+/// The checksum of the submission's key and request id prevents that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RunHandle {
     pub id: RunId,
     pub(crate) key_checksum: Option<u32>,
@@ -57,6 +57,21 @@ impl fmt::Display for RunHandle {
             Some(checksum) => write!(formatter, "{}-{checksum:08x}", self.id),
             None => write!(formatter, "{}", self.id),
         }
+    }
+}
+
+/// Serializes a handle as users write it.
+pub(super) mod text {
+    use serde::{Deserialize, Deserializer, Serializer, de};
+
+    use super::RunHandle;
+
+    pub fn serialize<S: Serializer>(handle: &RunHandle, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(handle)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<RunHandle, D::Error> {
+        (String::deserialize(deserializer)?.parse()).map_err(de::Error::custom)
     }
 }
 

@@ -4,6 +4,7 @@ mod deletion;
 mod handle;
 mod origins;
 mod recent_requests;
+mod restore;
 mod run;
 mod state;
 
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use deletion::{Selection, SelectionError};
 pub use handle::RunHandle;
 pub use origins::{Deletions, ExportedRun, RunOrigins};
+pub use restore::{IdTable, RestoreAction, RestoredRun, UsedIds};
 pub use run::*;
 pub use state::*;
 

@@ -168,6 +168,25 @@ impl RunOrigins {
         (self.aliases).extend(aliases.map(|alias| Alias { target, ..alias }));
     }
 
+    /// Yields every handle that an alias has had.
+    pub fn iter_alias_handles(&self) -> impl Iterator<Item = RunHandle> {
+        self.aliases.iter().flat_map(|alias| {
+            let offsets = alias.origin.list_own_offsets().iter().chain(&[0]);
+            offsets.map(|&offset| RunHandle {
+                id: alias.handle.id.wrapping_sub(offset),
+                ..alias.handle
+            })
+        })
+    }
+
+    /// Yields the id of each imported run with each id that it has had.
+    pub fn iter_previous_ids(&self) -> impl Iterator<Item = (RunId, RunId)> {
+        self.by_id.iter().flat_map(|(ids, origin)| {
+            (origin.list_own_offsets().iter())
+                .flat_map(|&offset| ids.clone().map(move |id| (id, id.wrapping_sub(offset))))
+        })
+    }
+
     pub fn find_alias_target(&self, handle: RunHandle) -> Option<RunHandle> {
         let alias = self.aliases.iter().find(|alias| alias.has_handle(handle));
         alias.map(|alias| alias.target)

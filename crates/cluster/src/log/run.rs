@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use fleetcheck_engine::{LedgerEntry, Progress};
-use fleetcheck_job::{CHECKER_VERSION, JobError, RunResult, RunSpec, Selector, Verdict};
+use fleetcheck_job::{
+    Adjustments, CHECKER_VERSION, JobError, RunResult, RunSpec, Selector, Verdict,
+};
 use fleetcheck_protocol::ClusterOptions;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +44,13 @@ impl Submission {
             request_id: Some(rand::random()),
         }
     }
+
+    /// Whether both stem from one request of a client, whichever logs hold them.
+    pub(crate) fn is_same_submission(&self, other: &Self) -> bool {
+        (&self.key, self.request_id) == (&other.key, other.request_id)
+            && (self.request_id.is_some() || self.submitted_at_ms == other.submitted_at_ms)
+            && self.spec.is_same_request(&other.spec)
+    }
 }
 
 pub(crate) fn get_unix_time_ms() -> u64 {
@@ -54,8 +63,7 @@ const MAX_STORED_CHANGE_COUNT: usize = 1000;
 /// So is a trace with a deeper value. Nodes copy and drop results on threads with small stacks.
 const MAX_STORED_VALUE_DEPTH: usize = 16;
 
-/// Returns the form of `result` that the log stores.
-pub fn remove_long_trace(mut result: RunResult) -> RunResult {
+pub(crate) fn has_deep_value(result: &RunResult) -> bool {
     let steps = (result.violation.iter()).flat_map(|violation| &violation.trace);
     let changes = steps.clone().flat_map(|step| &step.changes);
     let selectors = changes.clone().flat_map(|change| &change.path);
@@ -63,11 +71,18 @@ pub fn remove_long_trace(mut result: RunResult) -> RunResult {
         Selector::Key(key) => Some(key),
         _ => None,
     });
-    let is_deep = (steps.flat_map(|step| &step.arguments))
-        .chain(changes.clone().map(|change| &change.value))
+    (steps.flat_map(|step| &step.arguments))
+        .chain(changes.map(|change| &change.value))
         .chain(keys)
-        .any(|value| value.is_deeper_than(MAX_STORED_VALUE_DEPTH));
-    if is_deep || changes.count() > MAX_STORED_CHANGE_COUNT {
+        .any(|value| value.is_deeper_than(MAX_STORED_VALUE_DEPTH))
+}
+
+/// Returns the form of `result` that the log stores.
+pub fn remove_long_trace(mut result: RunResult) -> RunResult {
+    let steps = (result.violation.iter()).flat_map(|violation| &violation.trace);
+    if has_deep_value(&result)
+        || steps.flat_map(|step| &step.changes).count() > MAX_STORED_CHANGE_COUNT
+    {
         result.remove_trace();
     }
     result
@@ -134,7 +149,7 @@ pub struct Run {
     pub announcement: Option<Arc<str>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum RunPhase {
     Queued,
@@ -147,6 +162,12 @@ pub enum RunPhase {
     Cancelled,
 }
 
+impl RunPhase {
+    pub fn has_ended(self) -> bool {
+        !matches!(self, Self::Queued | Self::Running)
+    }
+}
+
 impl std::fmt::Display for RunPhase {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         self.serialize(formatter)
@@ -157,6 +178,9 @@ impl std::fmt::Display for RunPhase {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunSummary {
     pub id: RunId,
+    /// Log formats 1 to 3 have none. The store then reads it from the run.
+    #[serde(default, with = "super::handle::text")]
+    pub handle: RunHandle,
     pub phase: RunPhase,
     pub model_file: String,
     /// The overrides of `const` declarations.
@@ -202,6 +226,19 @@ impl Run {
     /// Whether the last epoch ran on a build other than `build_id`.
     pub(crate) fn has_other_build(&self, build_id: &str) -> bool {
         (self.epoch != 0 || self.undecided_epoch.is_some()) && self.build_id != build_id
+    }
+
+    /// Discards what another build has computed.
+    pub(crate) fn reset_for_build(&mut self, build_id: &str) {
+        Arc::make_mut(&mut self.submission).spec.adjustments = Adjustments::default();
+        self.announcement = None;
+        self.ledger.clear();
+        build_id.clone_into(&mut self.build_id);
+    }
+
+    pub(crate) fn has_verdict(&self) -> bool {
+        matches!(&self.outcome, Some(Outcome::Result(result)) if result.is_conclusive())
+            || self.outcome.is_some() && self.announcement.is_some()
     }
 
     pub fn get_phase(&self) -> RunPhase {
@@ -310,6 +347,7 @@ impl Run {
             );
         }
         result.run_id = Some(self.id);
+        result.handle = Some(self.get_handle().to_string());
         result.submitter = Some(self.submission.submitter.clone()).filter(|name| !name.is_empty());
         result.queued_ms = self.compute_queued_ms();
         Ok(result)
@@ -329,6 +367,7 @@ impl Run {
     pub fn create_summary(&self) -> RunSummary {
         RunSummary {
             id: self.id,
+            handle: self.get_handle(),
             phase: self.get_phase(),
             model_file: self.submission.spec.file_name.clone(),
             constants: self.submission.spec.constants.clone(),

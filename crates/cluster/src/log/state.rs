@@ -4,12 +4,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use fleetcheck_engine::{LedgerEntry, LedgerUpdate};
-use fleetcheck_job::{Adjustments, JobError};
+use fleetcheck_job::JobError;
 use serde::{Deserialize, Serialize};
 
 use super::deletion::Tombstones;
 use super::recent_requests::RecentRequests;
-use super::{Deletions, Ending, ExportedRun, Outcome, Run, RunHandle, RunOrigins, Submission};
+use super::{
+    Deletions, Ending, ExportedRun, IdTable, Outcome, RestoredRun, Run, RunHandle, RunOrigins,
+    Submission, UsedIds,
+};
 use crate::{NodeId, RunId};
 
 /// The limit on runs that are queued or running.
@@ -72,6 +75,18 @@ pub enum Command {
     ImportDeletions(Deletions),
     /// As `DeleteRuns`, which log formats 1 and 2 have instead. The log keeps the checksums.
     DeleteHandles(Vec<RunHandle>),
+    /// Begins a restore. `time_ms` is the leader's clock, or `None` if the source has assigned no later id.
+    ReserveIds {
+        ids: Arc<UsedIds>,
+        time_ms: Option<u64>,
+    },
+    /// Adds a run, unless the log has it with an equal outcome, and binds its handles.
+    RestoreRun {
+        run: Arc<RestoredRun>,
+        time_ms: Option<u64>,
+    },
+    /// Makes the log reject every later change of its runs.
+    Seal,
 }
 
 fn get_version_1_queue_length() -> usize {
@@ -108,6 +123,11 @@ pub enum Rejection {
     QueueFull,
     #[error("only a run that has ended can be deleted")]
     UnfinishedRun,
+    #[error(
+        "the cluster is sealed, so it changes and finishes no run; use the cluster to which its \
+         backup was restored"
+    )]
+    Sealed,
 }
 
 /// The effect of a command.
@@ -122,7 +142,7 @@ pub struct Effect {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LogState {
     pub last_run_id: RunId,
-    /// In order of submission.
+    /// In order of their ids.
     pub queue: VecDeque<Arc<Run>>,
     /// The store drops their rows with the next snapshot, because a replay may need them before.
     #[serde(default)]
@@ -133,6 +153,10 @@ pub struct LogState {
     pub recent_requests: RecentRequests,
     #[serde(default)]
     pub origins: Arc<RunOrigins>,
+    #[serde(default)]
+    pub ids: Arc<IdTable>,
+    #[serde(default)]
+    pub is_sealed: bool,
 }
 
 impl LogState {
@@ -146,7 +170,10 @@ impl LogState {
 
     /// Whether run `id` has ended and is not deleted.
     pub fn has_ended_run(&self, id: RunId) -> bool {
-        id <= self.last_run_id && self.get_run(id).is_none() && !self.deleted_runs.contains(&id)
+        id <= self.last_run_id
+            && self.get_run(id).is_none()
+            && !self.deleted_runs.contains(&id)
+            && !self.ids.unused_ids.contains(&id)
     }
 
     fn find_index(&self, id: RunId) -> Result<usize, Rejection> {
@@ -196,12 +223,15 @@ impl LogState {
             Command::ResetRuns { build_id } => {
                 let runs = self.queue.iter_mut();
                 for run in runs.filter(|run| run.has_other_build(&build_id)) {
-                    let run = Arc::make_mut(run);
-                    Arc::make_mut(&mut run.submission).spec.adjustments = Adjustments::default();
-                    run.announcement = None;
-                    run.ledger.clear();
-                    run.build_id.clone_from(&build_id);
+                    Arc::make_mut(run).reset_for_build(&build_id);
                 }
+                (self.last_run_id, None)
+            }
+            Command::ReserveIds { .. } | Command::RestoreRun { .. } => {
+                unreachable!("the store applies the commands of a restore")
+            }
+            Command::Seal => {
+                self.is_sealed = true;
                 (self.last_run_id, None)
             }
             Command::Cancel { run, .. } => (run, Some(Outcome::Cancelled)),
@@ -282,8 +312,8 @@ impl LogState {
         Ok(Effect { run_id, ended_run })
     }
 
-    /// Replaces the active run `id` with `ended_run`, which is the same run in a diverged log.
-    pub fn finish_imported_run(&mut self, id: RunId, ended_run: &Run) -> Result<Effect, Rejection> {
+    /// Replaces the active run `id` with `ended_run`, which is the same run in another log.
+    pub fn complete_run(&mut self, id: RunId, ended_run: &Run) -> Result<Effect, Rejection> {
         self.queue.remove(self.find_index(id)?);
         Ok(Effect {
             run_id: id,
@@ -294,8 +324,12 @@ impl LogState {
         })
     }
 
-    /// `run` must have the next id.
-    fn enqueue_run(&mut self, run: Run, max_queue_length: usize) -> Result<(), Rejection> {
+    /// The id of `run` must be unused.
+    pub(super) fn enqueue_run(
+        &mut self,
+        run: Run,
+        max_queue_length: usize,
+    ) -> Result<(), Rejection> {
         let queued = self.queue.iter().map(|run| &run.submission);
         let model_bytes: usize = queued
             .chain([&run.submission])
@@ -304,8 +338,9 @@ impl LogState {
         if self.queue.len() >= max_queue_length || model_bytes > MAX_QUEUE_MIB << 20 {
             return Err(Rejection::QueueFull);
         }
-        self.last_run_id = run.id;
-        self.queue.push_back(Arc::new(run));
+        self.last_run_id = self.last_run_id.max(run.id);
+        let index = self.queue.partition_point(|queued| queued.id < run.id);
+        self.queue.insert(index, Arc::new(run));
         Ok(())
     }
 

@@ -26,10 +26,12 @@ impl RecordCache {
         state: &LogState,
         build_id: &str,
     ) -> (Vec<RunRecord>, Vec<RunId>) {
-        let ended = (self.runs).extract_if(.., |&id, _| state.get_run(id).is_none());
+        // A sealed log saves no result, so its runs stop.
+        let ended =
+            (self.runs).extract_if(.., |&id, _| state.is_sealed || state.get_run(id).is_none());
         let ended = ended.map(|(id, _)| id).collect();
         let mut records = Vec::new();
-        for run in &state.queue {
+        for run in state.queue.iter().filter(|_| !state.is_sealed) {
             let submission = &run.submission;
             let spec = match self.runs.get(&run.id) {
                 Some((previous, _)) if Arc::ptr_eq(previous, run) => continue,

@@ -2,20 +2,18 @@
 
 use anyhow::Result;
 use redb::{ReadableMultimapTable, ReadableTable, WriteTransaction};
-use serde::Deserialize;
 
-use super::runs::decode_run_row;
+use super::runs::decode_handle;
 use super::tables::{KEYS, RUNS, SUMMARIES};
 use super::{Store, decode_row};
 use crate::RunId;
 use crate::log::{
-    LogState, RunHandle, RunIdSet, RunSummary, Selection, SelectionError, Submission,
-    get_unix_time_ms,
+    LogState, RunHandle, RunIdSet, RunSummary, Selection, SelectionError, get_unix_time_ms,
 };
 
 impl Store {
     /// Returns the ended runs of `state` that `selection` names, in order, or why it is invalid.
-    /// Each handle has its checksum.
+    /// Each handle has its checksum. An alias names no run here.
     pub fn select_runs(
         &self,
         state: &LogState,
@@ -25,7 +23,6 @@ impl Store {
         match selection {
             Selection::Runs(handles) => {
                 for &handle in handles {
-                    let handle = self.resolve_handle(state, handle)?;
                     if state.is_deleted(handle) {
                         continue;
                     }
@@ -58,20 +55,12 @@ impl Store {
 
     /// Returns the handle of run `id` as of `state`, without decoding its result.
     pub fn find_handle(&self, state: &LogState, id: RunId) -> Result<Option<RunHandle>> {
-        #[derive(Deserialize)]
-        struct RunHeader {
-            submission: Submission,
-        }
-
         if !state.has_ended_run(id) {
             return Ok(state.get_run(id).map(|run| run.get_handle()));
         }
         let table = self.begin_read()?.open_table(RUNS)?;
-        let Some(row) = table.get(id)? else {
-            return Ok(None);
-        };
-        let RunHeader { submission } = decode_run_row(id, row.value())?;
-        Ok(Some(RunHandle::new(id, &submission)))
+        let row = table.get(id)?;
+        row.map(|row| decode_handle(id, row.value())).transpose()
     }
 }
 

@@ -3,9 +3,7 @@
 use anyhow::Result;
 
 use super::Store;
-use crate::log::{
-    Command, Deletions, Effect, ExportedRun, LogState, Outcome, Rejection, Run, RunHandle,
-};
+use crate::log::{Command, Deletions, Effect, ExportedRun, LogState, Rejection, Run, RunHandle};
 
 /// The effect that the import of a run would have.
 #[derive(Debug, PartialEq, Eq)]
@@ -17,11 +15,6 @@ pub enum ImportAction {
     Finish(RunHandle),
     /// The handles of the run will select this one, which is that run or its retry.
     Alias(RunHandle),
-}
-
-fn has_verdict(run: &Run) -> bool {
-    matches!(&run.outcome, Some(Outcome::Result(result)) if result.is_conclusive())
-        || run.outcome.is_some() && run.announcement.is_some()
 }
 
 impl Store {
@@ -52,8 +45,8 @@ impl Store {
             return Ok(None);
         }
         if let Some(first_copy) = copies.first() {
-            return match copies.iter().find(|run| has_verdict(run)) {
-                _ if !has_verdict(&exported.run) => self.plan_alias(state, exported, first_copy),
+            return match copies.iter().find(|run| run.has_verdict()) {
+                _ if !exported.run.has_verdict() => self.plan_alias(state, exported, first_copy),
                 Some(copy) => self.plan_alias(state, exported, copy),
                 None => Ok(Some(ImportAction::InsertSecondRun)),
             };
@@ -113,6 +106,28 @@ impl Store {
         Ok(effect.and_then(|_| state.apply_command(Command::DeleteHandles(handles))))
     }
 
+    /// Turns the earlier handles of the imported runs into aliases of [`LogState::ids`].
+    pub(super) fn convert_imports(&self, state: &mut LogState) -> Result<()> {
+        let mut handles = Vec::from_iter(state.origins.iter_alias_handles());
+        for (id, previous_id) in state.origins.iter_previous_ids() {
+            let checksum = self.find_handle(state, id)?.and_then(|it| it.key_checksum);
+            let key_checksum = checksum.or(state.tombstones.get_checksum(id));
+            let id = previous_id;
+            handles.extend(key_checksum.map(|_| RunHandle { id, key_checksum }));
+        }
+        for handle in handles {
+            let target = self.resolve_handle(state, handle)?;
+            if target != handle && self.find_handle(state, handle.id)? != Some(handle) {
+                let table = std::sync::Arc::make_mut(&mut state.ids);
+                table.insert_alias(handle, target);
+                if handle.id <= state.last_run_id {
+                    table.ambiguous_ids.insert(handle.id..=handle.id);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Returns `handle` with the id that its run has in `state`, which an import changes.
     pub fn resolve_handle(&self, state: &LogState, handle: RunHandle) -> Result<RunHandle> {
         if !handle.has_checksum() {
@@ -148,7 +163,7 @@ mod tests {
 
     use super::*;
     use crate::RunId;
-    use crate::log::{MAX_QUEUE_LENGTH, Selection, SelectionError, Submission};
+    use crate::log::{MAX_QUEUE_LENGTH, Outcome, Selection, SelectionError, Submission};
 
     /// A log whose leader has `term`.
     struct TestLog {
@@ -387,7 +402,7 @@ mod tests {
         diverged.delete_run(first.id);
         for (mut current, first_id) in [(early_backup, None), (late_backup, Some(1))] {
             current.import_log(&diverged);
-            assert!(has_verdict(&current.find_run(second).unwrap()));
+            assert!(current.find_run(second).unwrap().has_verdict());
             assert_eq!(current.find_run(first).map(|run| run.id), first_id);
             current.delete_run(current.find_run(second).unwrap().id);
             current.import_log(&diverged);
@@ -403,7 +418,7 @@ mod tests {
         let second = diverged.import_verdict(first);
         current.delete_run(first.id);
         current.import_log(&diverged);
-        assert!(current.find_run(second).is_some_and(|it| has_verdict(&it)));
+        assert!(current.find_run(second).is_some_and(|it| it.has_verdict()));
         assert_eq!(current.find_run(first), None);
     }
 

@@ -1,9 +1,12 @@
 //! A node's database: the entries of the log, its latest snapshot and the runs that have ended.
 
+mod backup_file;
 mod deletion;
 #[cfg(test)]
 mod durability_tests;
 mod imports;
+mod log_copy;
+mod restore;
 mod row;
 mod runs;
 mod tables;
@@ -14,7 +17,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::RwLock;
 use redb::{
     CompactionError, CompactionMode, Database, Durability, ReadTransaction, ReadableDatabase,
@@ -23,14 +26,20 @@ use redb::{
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::backup_file::{BackupSummary, BackupWriter, read_backup_cluster};
 pub use self::deletion::remove_runs;
+pub use self::log_copy::LogCopy;
 use self::row::{decode_postcard_row, encode_postcard_row};
 pub use self::row::{decode_row, encode_row, get_decoded_length};
 pub use self::tables::ENTRIES;
 use self::tables::RECORDS;
 
-/// Version 3 reads the rows of version 2 unchanged, but writes some that earlier builds would misread.
-const FORMAT_VERSION: u32 = 3;
+/// Versions 3 and 4 read the rows of version 2 unchanged, but write some that earlier builds would misread.
+const FORMAT_VERSION: u32 = 4;
+/// The owner of the log of a single machine.
+pub const LOCAL_OWNER: &str = "local runs";
+/// The ids that such a log has deleted.
+pub const DELETED_RECORD: &str = "deleted";
 const MAX_RESERVE_BYTES: u64 = 256 << 20;
 const CACHE_BYTES: usize = 1 << 20;
 /// redb reports this progress only before it rolls back a one-phase commit with a bad checksum.
@@ -51,7 +60,7 @@ impl Store {
     /// Opens or creates the database at `path`. Refuses one whose owner is not `owner`.
     pub fn open(path: &Path, owner: &str) -> Result<Self> {
         let store = if path.exists() {
-            Self::open_database(path, owner)
+            Self::open_database(path, Some(owner))
         } else {
             Self::create_database(path, owner)
         };
@@ -78,7 +87,7 @@ impl Store {
         Ok(store)
     }
 
-    fn open_database(path: &Path, owner: &str) -> Result<Self> {
+    fn open_database(path: &Path, owner: Option<&str>) -> Result<Self> {
         let database = create_builder().open(path)?;
         let store = Self {
             database: database.into(),
@@ -94,10 +103,11 @@ impl Store {
             ))
         );
         let actual_owner = store.read_owner()?;
-        ensure!(
-            actual_owner == owner,
-            ForeignLog(format!("it belongs to {actual_owner}, not to {owner}"))
-        );
+        if let Some(owner) = owner.filter(|&owner| owner != actual_owner) {
+            bail!(ForeignLog(format!(
+                "it belongs to {actual_owner}, not to {owner}"
+            )));
+        }
         if version < FORMAT_VERSION {
             store.write(Durability::Immediate, |transaction| {
                 if version == 1 {

@@ -9,19 +9,32 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use redb::{Durability, ReadableMultimapTable, ReadableTable};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::imports::ImportAction;
 use super::row::{get_checksum, get_decoded_length};
 use super::tables::{KEYS, RUNS, SUMMARIES};
-use super::{Store, decode_row, encode_row};
+use super::{DELETED_RECORD, Store, decode_row, encode_row};
 use crate::RunId;
 use crate::log::{
-    Command, Effect, ExportedRun, LogState, Rejection, Run, RunIdSet, RunSummary, Submission,
+    Command, Effect, ExportedRun, LogState, Rejection, Run, RunHandle, RunIdSet, RunSummary,
+    Submission,
 };
 
 pub(super) fn decode_run_row<T: DeserializeOwned>(id: RunId, row: &[u8]) -> Result<T> {
     decode_row(row).with_context(|| format!("cannot read run {id}"))
+}
+
+/// Does not decode the result.
+pub(super) fn decode_handle(id: RunId, row: &[u8]) -> Result<RunHandle> {
+    #[derive(Deserialize)]
+    struct RunHeader {
+        submission: Submission,
+    }
+
+    let RunHeader { submission } = decode_run_row(id, row)?;
+    Ok(RunHandle::new(id, &submission))
 }
 
 impl Store {
@@ -66,6 +79,24 @@ impl Store {
         rows.collect()
     }
 
+    /// Lists the rows of the runs that have ended as of `state`, in order.
+    pub(super) fn list_stored_ids(&self, state: &LogState) -> Result<Vec<RunId>> {
+        let ids = self.list_checksums()?.into_iter().map(|(id, _)| id);
+        Ok(ids.filter(|&id| state.has_ended_run(id)).collect())
+    }
+
+    /// Returns the state of the log of a single machine, which has no entries.
+    pub fn read_local_state(&self) -> Result<LogState> {
+        let deleted_runs: RunIdSet = self.read_record(DELETED_RECORD)?.unwrap_or_default();
+        let last_stored = self.read_summaries(1, &deleted_runs)?.pop().map(|it| it.id);
+        let last_deleted = deleted_runs.last().map(|range| *range.end());
+        Ok(LogState {
+            last_run_id: last_stored.max(last_deleted).unwrap_or(0),
+            deleted_runs,
+            ..LogState::default()
+        })
+    }
+
     /// Returns the last `max_count` runs that are not in `deleted_runs`, newest first.
     pub fn read_summaries(
         &self,
@@ -85,13 +116,22 @@ impl Store {
         max_count: usize,
         is_selected: impl Fn(RunId) -> bool,
     ) -> Result<Vec<RunSummary>> {
-        let table = self.begin_read()?.open_table(SUMMARIES)?;
+        let transaction = self.begin_read()?;
+        let (table, run_rows) = (
+            transaction.open_table(SUMMARIES)?,
+            transaction.open_table(RUNS)?,
+        );
         let rows = (table.iter()?.rev())
             .filter(|row| !row.as_ref().is_ok_and(|(id, _)| !is_selected(id.value())));
         rows.take(max_count)
             .map(|row| {
                 let (id, row) = row?;
-                decode_run_row(id.value(), row.value())
+                let mut summary: RunSummary = decode_run_row(id.value(), row.value())?;
+                if !summary.handle.has_checksum() {
+                    let run_row = run_rows.get(summary.id)?.context("a summary has no run")?;
+                    summary.handle = decode_handle(summary.id, run_row.value())?;
+                }
+                Ok(summary)
             })
             .collect()
     }
@@ -105,7 +145,7 @@ impl Store {
         }
     }
 
-    /// Returns the runs with `key`, in order. Only an import adds a second one.
+    /// Returns the runs with `key`, in order. Only a restore adds a second one.
     pub(super) fn find_runs_by_key(&self, state: &LogState, key: &str) -> Result<Vec<Run>> {
         let queued = state.queue.iter().filter(|run| run.submission.key == key);
         let mut ids = BTreeSet::from_iter(queued.map(|run| run.id));
@@ -133,7 +173,12 @@ impl Store {
                 _ => None,
             };
             if key.is_some_and(|key| ended_runs.iter().any(|run| run.submission.key == *key))
-                || matches!(command, Command::ImportDeletions(_))
+                || matches!(
+                    command,
+                    Command::ImportDeletions(_)
+                        | Command::ReserveIds { .. }
+                        | Command::RestoreRun { .. }
+                )
             {
                 self.flush_ended_runs(&mut ended_runs)?;
             }
@@ -162,9 +207,17 @@ impl Store {
                 match self.deduplicate_submission(state, submission)? {
                     Some(Some(run_id)) => Ok(create_effect(run_id)),
                     Some(None) => Err(Rejection::KeyConflict(submission.key.clone())),
+                    None if state.is_sealed => Err(Rejection::Sealed),
                     None => state.apply_command(command),
                 }
             }
+            Command::Seal | Command::ResetRuns { .. } => state.apply_command(command),
+            _ if state.is_sealed => Err(Rejection::Sealed),
+            Command::ReserveIds { ids, time_ms } => {
+                self.reserve_ids(state, ids, *time_ms)?;
+                Ok(create_effect(state.last_run_id))
+            }
+            Command::RestoreRun { run, time_ms } => self.restore_run(state, run, *time_ms)?,
             Command::ImportRun(exported) => match self.plan_import(state, exported)? {
                 Some(ImportAction::Insert) => state.apply_command(command),
                 Some(ImportAction::InsertSecondRun) => {
@@ -174,7 +227,7 @@ impl Store {
                 }
                 Some(ImportAction::Finish(target)) => {
                     Arc::make_mut(&mut state.origins).insert_alias(exported, target);
-                    state.finish_imported_run(target.id, &exported.run)
+                    state.complete_run(target.id, &exported.run)
                 }
                 Some(ImportAction::Alias(target)) => {
                     Arc::make_mut(&mut state.origins).insert_alias(exported, target);

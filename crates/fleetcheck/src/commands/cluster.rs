@@ -13,6 +13,7 @@ use fleetcheck_cluster::net::{Principal, has_shared_credential, issue_node_crede
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
+use super::backup::{BackupArguments, RestoreArguments, run_backup, run_restore};
 use super::cluster_arguments::ClientArguments;
 use super::cluster_shape::{
     ShapeArguments, add_default_port, create_cluster, load_or_create_cluster,
@@ -36,6 +37,10 @@ pub enum ClusterCommand {
     Up(UpArguments),
     /// Show the leader, the queue and every node
     Status(StatusArguments),
+    /// Write all runs of a running cluster to a file
+    Backup(BackupArguments),
+    /// Add the runs of backups or old logs to a running cluster
+    Restore(RestoreArguments),
     /// Add nodes to a running cluster and to its file; then start them
     Add(AddArguments),
     /// Remove a node from a running cluster for good
@@ -101,6 +106,8 @@ pub struct RemoveArguments {
 
 pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
     match command {
+        ClusterCommand::Backup(arguments) => return run_backup(arguments),
+        ClusterCommand::Restore(arguments) => return run_restore(arguments),
         ClusterCommand::Init(arguments) => {
             let hosts = arguments.hosts.as_deref();
             let config = create_cluster(&arguments.directory, hosts, &arguments.shape)?;

@@ -16,7 +16,7 @@ use crate::runner::connect_client;
 
 #[derive(Args, Debug)]
 #[command(after_help = "\
-A deleted run cannot be restored. Its id is never used again, but its --key may be.
+Only a backup restores a deleted run. Its id is never used again, but its --key may be.
 
 Examples:
   fleetcheck delete 12 15
@@ -42,7 +42,7 @@ pub fn run_delete(arguments: &DeleteArguments) -> Result<ExitStatus> {
         || Selection::Runs(arguments.runs.clone()),
         Selection::OlderThan,
     );
-    let ids = match &arguments.log.cluster {
+    let handles = match &arguments.log.cluster {
         Some(file) => connect_client(file, arguments.timeout.timeout)?.delete_runs(selection)?,
         None => {
             let directory = arguments.log.get_data_directory()?;
@@ -50,9 +50,15 @@ pub fn run_delete(arguments: &DeleteArguments) -> Result<ExitStatus> {
                 .map_err(|error| convert_selection_error(error, &directory))?
         }
     };
-    print_value(json!({"deleted": ids}), arguments.json, |_| match ids[..] {
-        [id] => format!("deleted run {id}"),
-        _ => format!("deleted {} runs", ids.len()),
-    })?;
+    let ids = Vec::from_iter(handles.iter().map(|handle| handle.id));
+    let texts = Vec::from_iter(handles.iter().map(RunHandle::to_string));
+    print_value(
+        json!({"deleted": ids, "handles": texts}),
+        arguments.json,
+        |_| match handles[..] {
+            [handle] => format!("deleted run {handle}"),
+            _ => format!("deleted {} runs", ids.len()),
+        },
+    )?;
     Ok(ExitStatus::Success)
 }

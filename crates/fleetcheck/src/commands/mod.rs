@@ -1,5 +1,6 @@
 //! The subcommands, one module each.
 
+mod backup;
 mod check;
 mod cluster;
 mod cluster_arguments;

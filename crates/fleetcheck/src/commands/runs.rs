@@ -121,7 +121,7 @@ pub fn run_status(arguments: &StatusArguments) -> Result<ExitStatus> {
     let start_time = std::time::Instant::now();
     let handle = match arguments.run {
         Some(handle) => handle,
-        None => (query.list_runs(1)?.first().map(|run| run.id.into()))
+        None => (query.list_runs(1)?.first().map(|run| run.handle))
             .context(CommandError::Invalid("the log has no runs".to_owned()))?,
     };
     let status = load_run(
@@ -148,7 +148,7 @@ pub fn run_cancel(arguments: &CancelArguments) -> Result<ExitStatus> {
     let mut client = arguments.client.create_client()?;
     let run = client.cancel_run(arguments.run)?.run;
     print_value(run.create_summary(), arguments.json, |summary| {
-        format!("run {}: {}", summary.id, summary.phase)
+        format!("run {}: {}", summary.handle, summary.phase)
     })?;
     Ok(ExitStatus::Success)
 }

@@ -136,7 +136,7 @@ impl Monitor {
                     options: run.options.clone(),
                     headline: run.headline.clone(),
                 }),
-                None => (self.client.wait_for_run(summary.id.into(), Duration::ZERO))
+                None => (self.client.wait_for_run(summary.handle, Duration::ZERO))
                     .map(|status| describe_run(&status)),
             }
         };

@@ -41,9 +41,9 @@ pub fn list_facts(result: &RunResult) -> Vec<Fact> {
         facts.extend(list_search_facts(result));
         facts.extend(list_coverage_facts(result));
     }
-    let run = match &result.run_id {
-        Some(run_id) if result.saved => format!("saved as run {run_id}"),
-        Some(run_id) => format!("no verdict, listed as run {run_id}"),
+    let run = match result.get_reference() {
+        Some(handle) if result.saved => format!("saved as run {handle}"),
+        Some(handle) => format!("no verdict, listed as run {handle}"),
         None => "not saved".to_owned(),
     };
     let (seconds, version) = (result.elapsed_seconds, &result.checker_version);

@@ -22,7 +22,7 @@ const WORKER_HEADER: [&str; 7] = [
     "WORK", "STATES", "MEMORY", "SENT", "STEALS", "COMPUTE", "WAIT",
 ];
 
-fn format_table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
+pub fn format_table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
     let mut table = Table::new();
     table.load_preset(comfy_table::presets::NOTHING);
     table.set_header(header).add_rows(rows);
@@ -36,7 +36,7 @@ pub fn format_run_table(runs: &[RunSummary]) -> String {
     let rows = runs.iter().map(|run| {
         let submitted_at = UNIX_EPOCH + Duration::from_millis(run.submitted_at_ms);
         vec![
-            run.id.to_string(),
+            run.handle.to_string(),
             run.phase.to_string(),
             HumanCount(run.states).to_string(),
             humantime::format_rfc3339_seconds(submitted_at).to_string(),
@@ -72,7 +72,7 @@ pub fn format_live_run(status: &RunStatus) -> String {
     let (RunStatus { run, live }, summary) = (status, status.create_summary());
     let mut sections = vec![format!(
         "run {} is {}: incomplete, with {} levels in the log",
-        run.id,
+        summary.handle,
         summary.phase,
         count_ledger_levels(&run.ledger)
     )];

@@ -177,13 +177,13 @@ fn format_replay_commands(result: &RunResult, source: ScheduleSource) -> String 
             [model, schedule].into_iter().chain(libraries.clone()),
         )
     };
-    let run_id = result.run_id.map(|id| id.to_string());
+    let reference = result.get_reference();
     let mut report_arguments = Vec::new();
     match source {
         ScheduleSource::File(path) => return format!("Replay it:\n  {}", format_replay(path)),
         ScheduleSource::ResultFile(path) => report_arguments.push(path),
         ScheduleSource::Log(log) => {
-            report_arguments.extend(run_id.as_deref().map(Path::new));
+            report_arguments.extend(reference.as_deref().map(Path::new));
             for (option, value) in [("--cluster", &log.cluster), ("--data-dir", &log.data_dir)] {
                 report_arguments.extend(value.iter().flat_map(|path| [Path::new(option), path]));
             }

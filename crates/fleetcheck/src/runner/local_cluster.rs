@@ -40,6 +40,7 @@ pub fn search_on_local_cluster(
     let result = RunResult {
         // The id belongs to a log that ends with this command.
         run_id: None,
+        handle: None,
         ..RunFollower::Local(&mut cluster).execute_run(&submission, stop)?
     };
     let is_stopped = stop.get_reason().is_some() || cluster.find_fatal_loss().is_some();

@@ -110,7 +110,8 @@ fn record_incomplete(log: &LocalLog, submission: Submission, result: RunResult) 
     let run = (log.save_run(submission, outcome))
         .inspect_err(|error| print_stderr(&format!("warning: cannot list the run: {error:#}")));
     RunResult {
-        run_id: run.ok().map(|run| run.id),
+        run_id: run.as_ref().ok().map(|run| run.id),
+        handle: run.ok().map(|run| run.get_handle().to_string()),
         ..result
     }
 }

@@ -1,6 +1,7 @@
 //! End-to-end tests of the binary on one machine.
 
 mod access;
+mod backups;
 mod breakpoints;
 mod browser;
 mod builds;

@@ -85,7 +85,7 @@ fn render_run(run: &ListedRun, query: Option<&str>) -> Markup {
         div.run id={ "run-" (summary.id) } {
             b { "Run " (summary.id) ": " (summary.model_file) }
             @if has_report {
-                " " a href={ "runs/" (summary.id) @if let Some(query) = query { "?" (query) } } { "Report" }
+                " " a href={ "runs/" (summary.handle) @if let Some(query) = query { "?" (query) } } { "Report" }
             }
             @if let Some(headline) = &run.headline { div class=(class) { (headline) } }
             (render_submission(run))

@@ -1,4 +1,4 @@
-//! Confirms the expected results in `models/suite.toml` with Rumur.
+//! Confirms the expected results in the suites of `models/` with Rumur.
 
 use std::fs;
 use std::path::Path;
@@ -64,7 +64,7 @@ fn confirm_run(run: &Run) {
         return;
     };
     // Rumur has no `leadsto`, and the properties that it has accept a livelock.
-    if !text.contains(property) {
+    if !text.contains(property) && property != "deadlock" {
         return assert!(result.errors.is_empty(), "{context}");
     }
     let error = result.errors.first().expect(&context);
@@ -80,7 +80,11 @@ fn confirm_run(run: &Run) {
 #[test]
 #[ignore = "needs rumur and a C compiler"]
 fn rumur_confirms_every_expected_result() {
-    let suite: Suite = toml::from_str(&read_library_file("suite.toml")).unwrap();
-    let murphi_runs = suite.run.par_iter().filter(|run| run.model.ends_with(".m"));
-    murphi_runs.for_each(confirm_run);
+    for name in ["suite.toml", "protocols.toml"] {
+        let suite: Suite = toml::from_str(&read_library_file(name)).unwrap();
+        // Rumur needs minutes for the runs with a higher FAULT_LIMIT than the default.
+        (suite.run.par_iter())
+            .filter(|run| run.model.ends_with(".m") && !run.constants.contains_key("FAULT_LIMIT"))
+            .for_each(confirm_run);
+    }
 }

@@ -78,7 +78,7 @@ reason, the planted "report before the commit" bug tests the checker of the simu
 further seeds, after stubborn sets, leaf overflow, swapped disks, failing writes and damage under a running
 process were added. Each of the four planted bugs fails a seed.
 
-`models/protocol.m` has 62,955 states with 2 workers and 2 epochs, and 227,824 with 3 workers and 1 epoch; Rumur
+`models/epochs.m` has 62,955 states with 2 workers and 2 epochs, and 227,824 with 3 workers and 1 epoch; Rumur
 agrees on both. With 3 workers and 2 epochs, a search was stopped at 113 million states without a verdict.
 
 ## Slow workers, by measured effect

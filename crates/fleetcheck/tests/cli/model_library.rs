@@ -1,4 +1,4 @@
-//! The models in `models/` give the results that `models/suite.toml` lists.
+//! The models in `models/` give the results that their suites list.
 
 use std::path::Path;
 
@@ -14,6 +14,14 @@ fn suite_passes_and_has_a_defect_of_each_kind() {
     for kind in 1..=BUG_KIND_COUNT {
         assert_contains(&stdout, &format!(" K{kind}: "));
     }
+}
+
+#[test]
+#[ignore = "explores 10 million states"]
+fn protocols_are_verified_and_each_defect_and_witness_is_found() {
+    let path = Path::new(SUITE_PATH).with_file_name("protocols.toml");
+    let path = shlex::try_quote(path.to_str().unwrap()).unwrap();
+    Sandbox::new("").run_command(&format!("suite {path}"), 0);
 }
 
 #[test]

@@ -200,7 +200,7 @@ fn the_cluster_stays_usable_after_runs_that_do_not_finish() {
 
 #[test]
 fn the_model_of_the_protocol_is_verified_and_each_defect_is_found() {
-    let sandbox = Sandbox::new(include_str!("../../../../models/protocol.m"));
+    let sandbox = Sandbox::new(include_str!("../../../../models/epochs.m"));
     // The state counts are Rumur's.
     assert_eq!(sandbox.check_model("", 0)["states"], 62_955);
     assert_eq!(

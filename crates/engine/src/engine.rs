@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use fleetcheck_model::memory_shares;
 use parking_lot::Mutex;
 
 use crate::allocator::measure_anonymous_bytes;
@@ -23,8 +24,6 @@ use crate::{
 
 /// A thread's buffers and its pages in the allocator take about a third of this.
 const MIN_THREAD_BYTES: u64 = 12 << 20;
-/// The expanders of all threads may start with this share of the memory.
-const EXPANDER_DIVISOR: u64 = 3;
 
 /// The [`Participant`] that searches a [`Problem`].
 pub struct Engine {
@@ -52,8 +51,10 @@ impl Engine {
                 !(description.liveness.is_empty() && description.cycle_queries.is_empty());
             let expander_bytes =
                 (problem.model.count_expander_bytes() as u64) << u32::from(has_liveness);
-            let thread_bytes = MIN_THREAD_BYTES.max(EXPANDER_DIVISOR * expander_bytes);
-            let max_thread_count = (resources.memory_limit / thread_bytes) as usize;
+            let expander_limit = memory_shares::EXPANDERS.compute_bytes(resources.memory_limit);
+            let max_thread_count = (resources.memory_limit / MIN_THREAD_BYTES)
+                .min(expander_limit / expander_bytes.max(1))
+                as usize;
             resources.thread_count = resources.thread_count.min(max_thread_count);
         }
         resources.thread_count = resources.thread_count.max(1);

@@ -35,6 +35,7 @@ pub use allocator::{Allocator, configure_process, measure_anonymous_bytes};
 pub use alone::run_alone;
 pub use engine::Engine;
 pub use error::catch_panic;
+pub use fleetcheck_model::memory_shares;
 pub use hooks::*;
 pub use interface::*;
 pub use ledger_entry::*;

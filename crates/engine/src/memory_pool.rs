@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
-use fleetcheck_model::{MemoryMonitor, add_memory_monitor};
+use fleetcheck_model::{MemoryMonitor, add_memory_monitor, memory_shares};
 use parking_lot::{Condvar, Mutex};
 
 use crate::allocator::{allow_huge_pages, measure_anonymous_bytes, release_free_memory};
@@ -35,7 +35,8 @@ const MIN_HUGE_PAGE_LIMIT: u64 = 2 << 30;
 
 /// Leaves a margin for the executable's pages, and for growth until a stop takes effect.
 fn compute_usable_bytes(limit: u64) -> u64 {
-    limit - limit / 32 - (limit / 16).min(32 << 20)
+    let executable_bytes = memory_shares::EXECUTABLE_MARGIN.compute_bytes(limit);
+    limit - memory_shares::STOP_MARGIN.compute_bytes(limit) - executable_bytes.min(32 << 20)
 }
 
 pub struct MemoryPool {

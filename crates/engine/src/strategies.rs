@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use fleetcheck_model::memory_shares;
+
 use crate::search::placement::Capacity;
 use crate::search::planning::decode_plan;
 use crate::space::CompiledProblem;
@@ -71,9 +73,11 @@ impl Strategies {
                 EngineError::Internal("the agreed plan does not fit the model".into())
             })?;
         tracing::debug!(?plan, "starting a layered search");
-        // The cores, their histories and the buffers have the rest. A key has few cores.
-        let share = if plan.has_key() { 4 } else { 3 };
-        let memory_limit = storage.budget.get_available_bytes() / 6 * share;
+        let share = match plan.has_key() {
+            true => memory_shares::SETS_WITH_KEY,
+            false => memory_shares::SETS,
+        };
+        let memory_limit = share.compute_bytes(storage.budget.get_available_bytes());
         let memory_limit =
             (self.compiled.problem.hooks.get_set_memory_limit()).unwrap_or(memory_limit);
         let space = LayeredSpace::new(

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use fleetcheck_engine::{Resources, WalkProgress};
 use fleetcheck_frontend::StopFlag;
+use fleetcheck_model::memory_shares;
 use fleetcheck_simulation::{
     DEFAULT_MAX_DEPTH, Finding, WalkContext, WalkOptions, WalkProblem, WalkStatistics, Walker,
 };
@@ -28,7 +29,6 @@ const LOWEST_PRIORITY: i32 = 19;
 const SLICE: Duration = Duration::from_millis(10);
 /// With less memory, a second model and its caches could exhaust what the search needs.
 const MIN_MEMORY_LIMIT: u64 = 512 << 20;
-const MEMORY_DIVISOR: u64 = 16;
 /// Bounds the memory of one walk.
 const MAX_WALK_WORDS: usize = 1 << 20;
 
@@ -286,7 +286,7 @@ impl Shared {
         is_reported: &(dyn Fn(&Finding) -> bool + Sync),
     ) -> Result<(WalkStatistics, Finding), JobError> {
         let busy_count = (TIME_SHARE * self.thread_count as f64).ceil() as usize;
-        let memory_limit = self.memory_limit / MEMORY_DIVISOR;
+        let memory_limit = memory_shares::BACKGROUND_WALKS.compute_bytes(self.memory_limit);
         let context = &WalkContext::new(memory_limit, self.thread_count, self.stop.clone());
         let (outcome, next_batch) = (&OnceLock::new(), &AtomicU64::new(0));
         let run_thread = move |index: usize| {

@@ -10,6 +10,7 @@ pub mod ir;
 mod layout;
 mod learning;
 mod memory;
+pub mod memory_shares;
 pub mod optimizer;
 mod scalarsets;
 mod temporal;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use fleetcheck_model::{DeadlockMode, FailureId, MemoryTracker, Model};
+use fleetcheck_model::{DeadlockMode, FailureId, MemoryTracker, Model, memory_shares};
 use serde::{Deserialize, Serialize};
 
 /// The walks that share an archive, and that one thread runs in order.
@@ -78,10 +78,10 @@ pub struct WalkContext {
 }
 
 impl WalkContext {
-    /// The caches of `thread_count` threads get half of `memory_limit`.
+    /// The caches of `thread_count` threads get a share of `memory_limit`.
     pub fn new(memory_limit: u64, thread_count: usize, stop: Arc<AtomicBool>) -> Self {
         let memory = Arc::new(CacheBudget {
-            limit: memory_limit / 2,
+            limit: memory_shares::WALK_CACHES.compute_bytes(memory_limit),
             thread_count: thread_count as u64,
         });
         Self {

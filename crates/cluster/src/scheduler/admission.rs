@@ -1,9 +1,9 @@
 //! Bounds the queued models by the memory of the workers, since every node holds all of them.
 
+use fleetcheck_engine::memory_shares;
+
 use crate::log::{LogState, MAX_QUEUE_LENGTH, Submission};
 
-/// A snapshot holds about five copies of the queue.
-const MEMORY_DIVISOR: u64 = 16;
 const MIN_QUEUE_BYTES: u64 = 4 << 20;
 
 /// Returns the length up to which the queue takes runs of the size of `submission`. It is a length, so
@@ -13,7 +13,9 @@ pub(crate) fn compute_max_queue_length(
     min_memory_limit: Option<u64>,
     submission: &Submission,
 ) -> usize {
-    let max_bytes = (min_memory_limit.unwrap_or(u64::MAX) / MEMORY_DIVISOR).max(MIN_QUEUE_BYTES);
+    let max_bytes = memory_shares::RUN_QUEUE
+        .compute_bytes(min_memory_limit.unwrap_or(u64::MAX))
+        .max(MIN_QUEUE_BYTES);
     let count_bytes = |it: &Submission| {
         it.spec
             .list_texts()

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use fleetcheck_model::memory_shares;
 use fleetcheck_sets::{Plan, PlanRequest, Planner, PlannerOptions, Purpose};
 
 use self::task::BackgroundTask;
@@ -265,8 +266,12 @@ impl MemberPlanner {
             min_probe_rate: planning.task.min_probe_rate,
             min_trial_rate: planning.task.min_trial_rate,
             // Trials are not charged, so they must fit beside the shards.
-            memory_limit: (free_bytes.saturating_sub(FIXED_BYTES) / 4)
-                .max(self.budget.get_available_bytes() / 16),
+            memory_limit: memory_shares::PLANNER_TRIALS
+                .compute_bytes(free_bytes.saturating_sub(FIXED_BYTES))
+                .max(
+                    memory_shares::MIN_PLANNER_TRIALS
+                        .compute_bytes(self.budget.get_available_bytes()),
+                ),
             thread_count: ((free_bytes / FREE_BYTES_PER_THREAD) as usize).clamp(1, thread_count),
             is_deep,
             key_thread_count: (!is_deep && !is_screening).then_some(key_thread_count),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use fleetcheck_model::memory_shares;
 use serde::{Deserialize, Serialize};
 
 use super::forecast::estimate_growth;
@@ -13,8 +14,6 @@ use crate::Tuning;
 
 const DEFAULT_REBALANCE_THRESHOLD: u64 = 500_000;
 const MAX_EXCESS_PERCENTAGE: u64 = 12;
-/// A member's entries may exceed its share while the search holds less than this part of the memory.
-const MEMORY_DIVISOR: u64 = 8;
 /// Speed raises a member's share by at most this. Together with `MAX_EXCESS_PERCENTAGE`, the
 /// fullest member then stays within 1.25 times its share by capacity. A larger bonus turned the fast
 /// members into stragglers; see `journal/design/flat-scale-out.md`.
@@ -177,7 +176,7 @@ impl Balancer {
         let memory_limit: u64 = used().map(|(used, _)| used.memory_limit).sum();
         let thread_count: u64 = used().map(|(used, _)| u64::from(used.thread_count)).sum();
         let is_memory_scarce = tuning.rebalance_threshold.is_some()
-            || load.stored_bytes > memory_limit / MEMORY_DIVISOR;
+            || load.stored_bytes > memory_shares::REBALANCING.compute_bytes(memory_limit);
         let gain = self.estimate_resizing_gain(load);
         let has_straggler = !tuning.ignore_speeds
             && (is_flat || total > MIN_TIMED_CORE_COUNT * self.used_count)

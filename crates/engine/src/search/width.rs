@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use fleetcheck_model::memory_shares;
+
 use super::Search;
 use super::load::Load;
 use super::placement;
@@ -35,12 +37,6 @@ const MOVE_MICROS_PER_LEVEL: u64 = 100;
 const MAX_SHALLOW_LEVEL_COUNT: usize = 256;
 /// Widening gains more than narrowing, which therefore waits this many times as long.
 const NARROWING_DELAY_FACTOR: u64 = 4;
-/// A search widens when it holds this part of its members' memory, since one shard cannot spill in
-/// parts. It narrows only below half of that.
-const MEMORY_DIVISOR: u64 = 3;
-/// A single shard keeps each level in breadth-first order, in which neighbors use the same cache entries. So
-/// a single thread widens only at this part of its memory, which leaves room for the growth of one level.
-const SEQUENTIAL_MEMORY_DIVISOR: u64 = 12;
 /// Each level reads all spilled visited sets, so a narrow search of more levels would never end. It
 /// keeps its single shard, which looks old states up on disk.
 const MAX_SPILLED_LEVEL_COUNT: u64 = 4096;
@@ -90,7 +86,7 @@ fn select_width(observation: Observation) -> usize {
         ..
     } = observation;
     let used_count = (width as u64).clamp(1, observation.member_count);
-    let capacity = observation.memory_limit / MEMORY_DIVISOR;
+    let capacity = memory_shares::WIDENING.compute_bytes(observation.memory_limit);
     let is_quick = level_micros < MIN_SHARED_LEVEL_MICROS / 2 && stored_bytes < capacity / 2;
     let is_divisible = entry_count >= WIDENING_FACTOR as u64 * used_count;
     let wider = width.saturating_mul(WIDENING_FACTOR).max(1);
@@ -132,7 +128,9 @@ fn select_width(observation: Observation) -> usize {
         Storage::Flat
             if width == 0
                 && observation.is_sequential
-                && stored_bytes < observation.memory_limit / SEQUENTIAL_MEMORY_DIVISOR =>
+                && stored_bytes
+                    < memory_shares::SEQUENTIAL_WIDENING
+                        .compute_bytes(observation.memory_limit) =>
         {
             0
         }
@@ -207,7 +205,8 @@ pub fn request_width(
         entry_micros / balancer.used_count + observation.level_count * MOVE_MICROS_PER_LEVEL;
     let (lost_micros, max_lost_micros) = match balancer.used_count {
         _ if selected > width && can_widen => {
-            let is_full = load.stored_bytes > observation.memory_limit / MEMORY_DIVISOR;
+            let is_full =
+                load.stored_bytes > memory_shares::WIDENING.compute_bytes(observation.memory_limit);
             let is_deep = width == 0 && ledger.levels.len() > MAX_SHALLOW_LEVEL_COUNT;
             let max_micros = if is_deep { move_micros / 8 } else { u64::MAX };
             (

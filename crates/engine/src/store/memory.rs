@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use fleetcheck_model::MemoryTracker;
+use fleetcheck_model::{MemoryTracker, memory_shares};
 use parking_lot::{Condvar, Mutex};
 
 use crate::{EngineError, MemoryLease, Resources};
@@ -14,18 +14,13 @@ const MAX_GRANULE_BYTES: u64 = 16 << 10;
 /// Huge pages speed up a large search, but they slow down a small one. More threads need them
 /// sooner: each touches pages of its own, which then stay small.
 const MIN_HUGE_PAGE_USAGE: u64 = 1 << 20;
-/// The shards that threads work on at one time may need this share of the available memory.
-const WORKSPACE_DIVISOR: u64 = 3;
 /// The buffers that unpack, encode and write a level add this multiple to a small workspace.
 const BUFFER_FACTOR: u64 = 3;
 const MAX_BUFFER_BYTES: u64 = 4 << 20;
-const CACHE_DIVISOR: u64 = 4;
 /// The uncharged memory of a thread that spills: its buffers, and its pages in the allocator. All
 /// threads reach it within milliseconds, so it is set aside before it is measured.
 const THREAD_BYTES: u64 = 8 << 20;
-/// Entries wait in blocks of this share of the memory, up to `MAX_BLOCK_BYTES`. A block is packed
-/// and written as a whole.
-const BLOCK_DIVISOR: u64 = 4096;
+/// Entries wait in blocks, each of which is packed and written as a whole.
 const MAX_BLOCK_BYTES: u64 = 128 << 10;
 
 /// What must move to disk. Each level includes those before it.
@@ -99,7 +94,8 @@ impl MemoryBudget {
 
     /// Returns the bytes that shards and inboxes divide among themselves.
     pub fn get_spill_threshold(&self) -> u64 {
-        let thread_bytes = (THREAD_BYTES * self.get_thread_count()).min(self.memory_limit / 3 * 2);
+        let thread_bytes = (THREAD_BYTES * self.get_thread_count())
+            .min(memory_shares::THREAD_BUFFERS.compute_bytes(self.memory_limit));
         (self.spill_threshold).unwrap_or_else(|| {
             self.get_available_bytes()
                 .min(self.memory_limit - thread_bytes)
@@ -107,7 +103,9 @@ impl MemoryBudget {
     }
 
     pub fn get_block_bytes(&self) -> u64 {
-        (self.get_spill_threshold() / BLOCK_DIVISOR).min(MAX_BLOCK_BYTES)
+        memory_shares::INBOX_BLOCK
+            .compute_bytes(self.get_spill_threshold())
+            .min(MAX_BLOCK_BYTES)
     }
 
     /// Returns the pressure, or an error if the pool has stopped the run.
@@ -121,14 +119,20 @@ impl MemoryBudget {
 
     pub fn get_pressure(&self) -> Pressure {
         let threshold = self.get_spill_threshold();
-        let workspace_bytes =
-            (self.expected_workspace_bytes.load(Relaxed)).min(threshold / WORKSPACE_DIVISOR);
-        match (100 * (self.lease.get_charged_bytes() + workspace_bytes)).checked_div(threshold) {
+        let workspace_bytes = (self.expected_workspace_bytes.load(Relaxed))
+            .min(memory_shares::WORKSPACES.compute_bytes(threshold));
+        match self.lease.get_charged_bytes() + workspace_bytes {
             _ if !self.can_spill => Pressure::None,
-            Some(0..50) => Pressure::None,
-            Some(50..58) => Pressure::History,
-            Some(58..66) => Pressure::Tables,
-            Some(66..) | None => Pressure::Inboxes,
+            bytes if bytes < memory_shares::HISTORY_SPILLING.compute_bytes(threshold) => {
+                Pressure::None
+            }
+            bytes if bytes < memory_shares::TABLE_SPILLING.compute_bytes(threshold) => {
+                Pressure::History
+            }
+            bytes if bytes < memory_shares::INBOX_SPILLING.compute_bytes(threshold) => {
+                Pressure::Tables
+            }
+            _ => Pressure::Inboxes,
         }
     }
 
@@ -143,7 +147,7 @@ impl MemoryBudget {
         }
         let get_limit = || match self.lease.is_congested() {
             true => 0,
-            false => self.get_available_bytes() / WORKSPACE_DIVISOR,
+            false => memory_shares::WORKSPACES.compute_bytes(self.get_available_bytes()),
         };
         if expected_bytes <= get_limit() {
             return None;
@@ -184,7 +188,7 @@ impl MemoryTracker for MemoryBudget {
     }
 
     fn get_cache_limit(&self) -> u64 {
-        self.lease.get_available_bytes() / CACHE_DIVISOR
+        memory_shares::CACHES.compute_bytes(self.lease.get_available_bytes())
     }
 
     fn get_thread_cache_limit(&self) -> u64 {

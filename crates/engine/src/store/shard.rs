@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use fleetcheck_model::memory_shares;
+
 use super::archive::Archive;
 use super::directory::Importance;
 use super::history::History;
@@ -18,10 +20,6 @@ use crate::{CountChecksum, Hook};
 const WORKSPACE_FACTOR: u64 = 3;
 /// A search of fewer levels moves to several shards instead of using an archive.
 const MIN_ARCHIVED_LEVEL: u32 = 256;
-/// A visited set is archived at this share of the memory, because it triples while it grows.
-const ARCHIVE_DIVISOR: usize = 6;
-/// The same for a visited set that cannot grow.
-const FIXED_ARCHIVE_DIVISOR: usize = 2;
 const MIN_ARCHIVED_BYTES: usize = 16 << 10;
 
 /// Apart from its open level, the visited set holds exactly the states of the history that are not
@@ -304,11 +302,12 @@ impl<S: StateSpace> Shard<S> {
         else {
             return Ok(());
         };
-        let threshold = self.memory.budget.get_spill_threshold() as usize;
-        let max_bytes = (threshold / ARCHIVE_DIVISOR).max(MIN_ARCHIVED_BYTES);
+        let threshold = self.memory.budget.get_spill_threshold();
+        let max_bytes = (memory_shares::ARCHIVED_TABLE.compute_bytes(threshold) as usize)
+            .max(MIN_ARCHIVED_BYTES);
         let (table_bytes, history) = (self.space.get_table_bytes(table), &self.history);
         if table_bytes > max_bytes
-            && (table_bytes > threshold / FIXED_ARCHIVE_DIVISOR
+            && (table_bytes as u64 > memory_shares::ARCHIVED_FIXED_TABLE.compute_bytes(threshold)
                 || !self.space.has_fixed_size(table))
             && history.get_last_level() >= Some(MIN_ARCHIVED_LEVEL)
             && archive.saves_memory(history, table_bytes)

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use fleetcheck_model::memory_shares;
 use parking_lot::Mutex;
 
 use super::frontier::{Frontier, TaskQueues};
@@ -64,7 +65,9 @@ fn update_encoding<S: StateSpace>(destinations: &Destinations<S>, step: LevelSte
             destinations.budget.get_available_bytes(),
             destinations.budget.get_free_bytes(),
         );
-        let is_due = step.may_change_encoding || free_bytes < available_bytes / 4 * 3;
+        let is_due = step.may_change_encoding
+            || free_bytes
+                < memory_shares::MIN_FREE_WITHOUT_CODEC_CHOICE.compute_bytes(available_bytes);
         (destinations.space).update_encoding(available_bytes, step.level, is_due);
     }
 }

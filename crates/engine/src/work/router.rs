@@ -4,7 +4,7 @@
 //! states wait for the next round.
 
 use fleetcheck_flat::specialize_constant;
-use fleetcheck_model::MemoryTracker;
+use fleetcheck_model::{MemoryTracker, memory_shares};
 
 use super::frontier::Frontier;
 use super::owned_shards::OwnedShards;
@@ -24,8 +24,6 @@ const LOCAL_FLUSH_WORDS: (usize, usize) = (256, 4096);
 /// Likewise for other members.
 const REMOTE_WORDS: usize = 1 << 18;
 const REMOTE_FLUSH_WORDS: (usize, usize) = (4096, 1 << 15);
-/// Messages can be longer than entries. Their buffers grow with that, to this share of a thread's cache.
-const REMOTE_CACHE_DIVISOR: usize = 4;
 /// A thread waits for a shard's lock only once its buffer is this many times too full.
 const MAX_OVERFLOW_FACTOR: usize = 4;
 
@@ -163,8 +161,10 @@ impl MessageRouter {
         self.form = Form::Entries;
         if let (Some(length), false) = (destinations.space.get_message_length(), table.is_all_local)
         {
-            let cache_words = destinations.budget.get_thread_cache_limit() as usize / 8;
-            let max_length = (cache_words / REMOTE_CACHE_DIVISOR / member_count).max(remote_length);
+            // Messages can be longer than entries, and their buffers grow with that.
+            let cache_bytes = destinations.budget.get_thread_cache_limit();
+            let max_words = memory_shares::MESSAGE_BUFFERS.compute_bytes(cache_bytes) as usize / 8;
+            let max_length = (max_words / member_count).max(remote_length);
             remote_length = (remote_length / entry_length * length)
                 .min(max_length)
                 .next_multiple_of(length);

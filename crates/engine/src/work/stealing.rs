@@ -3,6 +3,7 @@
 //! Nothing tracks a stolen chunk: the thief counts its states as expanded, so the level cannot
 //! close without them.
 
+use fleetcheck_model::memory_shares;
 use parking_lot::Mutex;
 
 use crate::StealReply;
@@ -10,8 +11,6 @@ use crate::StealReply;
 /// A thief takes up to this share of the queue at once, to save round trips.
 const STOLEN_DIVISOR: usize = 8;
 const MAX_STOLEN_BYTES: usize = 256 << 10;
-/// The queue takes no more chunks once it holds this share of the memory limit.
-const MEMORY_DIVISOR: u64 = 16;
 /// Each request of a thief raises the number of chunks that wait in the queue by this. One that got
 /// `NotYet` counts again whenever it is repeated.
 const STOCK_PER_REQUEST: usize = 2;
@@ -39,7 +38,7 @@ impl ChunkQueue {
     pub fn new(memory_limit: u64, is_for_thieves_only: bool) -> Self {
         Self {
             queue: Mutex::default(),
-            byte_limit: memory_limit / MEMORY_DIVISOR,
+            byte_limit: memory_shares::STEALING_QUEUE.compute_bytes(memory_limit),
             is_for_thieves_only,
         }
     }

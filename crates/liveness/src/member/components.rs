@@ -7,7 +7,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use fleetcheck_model::{FairnessKind, Obligation, StateCondition};
+use fleetcheck_model::{FairnessKind, Obligation, StateCondition, memory_shares};
 
 use super::Round;
 use super::block::Edge;
@@ -95,8 +95,10 @@ fn decompose_graph<S: NodeSpace>(
 ) -> Result<bool> {
     let graph = round.graph;
     let mark_bytes = graph.node_count * size_of::<u32>();
-    let free_bytes = round.host.get_free_bytes();
-    let Some(spare_bytes) = (free_bytes / 4 * 3).checked_sub(mark_bytes) else {
+    let free_bytes = round.host.get_free_bytes() as u64;
+    let max_bytes = memory_shares::DECOMPOSITION.compute_bytes(free_bytes) as usize;
+    let max_cache_bytes = memory_shares::DECOMPOSITION_CACHE.compute_bytes(free_bytes) as usize;
+    let Some(spare_bytes) = max_bytes.checked_sub(mark_bytes) else {
         return Ok(false);
     };
     let frame_bytes = size_of::<Frame>() + size_of::<u32>();
@@ -104,7 +106,9 @@ fn decompose_graph<S: NodeSpace>(
         (limits.stack_length.min(graph.node_count)).min(spare_bytes / 4 * 3 / frame_bytes);
     let cache_bytes = match graph.blocks.iter().all(|block| block.is_resident()) {
         true => 0,
-        false => (spare_bytes - stack_limit * frame_bytes).min(MAX_CACHE_BYTES.min(free_bytes / 4)),
+        false => {
+            (spare_bytes - stack_limit * frame_bytes).min(MAX_CACHE_BYTES.min(max_cache_bytes))
+        }
     };
     let byte_count = mark_bytes + stack_limit * frame_bytes + cache_bytes;
     round.host.reserve_memory(byte_count)?;

@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use rustc_hash::FxHashMap;
 
+use fleetcheck_model::memory_shares;
+
 use super::algebra::unite_sets;
 use super::events::{EventStore, Source};
 use crate::plan::Layer;
@@ -63,8 +65,8 @@ impl Memos {
         Self {
             terms: Terms::new(positions, shard_count),
             events: EventStore::new(shard_count),
-            results: Cache::new(memory_limit / 5),
-            wide_results: Cache::new(memory_limit / 8),
+            results: Cache::new(memory_shares::SET_RESULTS.compute_bytes(memory_limit)),
+            wide_results: Cache::new(memory_shares::WIDE_SET_RESULTS.compute_bytes(memory_limit)),
             insertion_counts: Default::default(),
         }
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use fleetcheck_flat::{Codec, Rows, StateSample, TermTables, propose_codec};
-use fleetcheck_model::Field;
+use fleetcheck_model::{Field, memory_shares};
 use parking_lot::Mutex;
 
 use super::audit::Auditor;
@@ -16,8 +16,6 @@ const MAX_VERSION_COUNT: usize = 24;
 const FIRST_CHOICE_WORDS: f64 = (1 << 19) as f64;
 /// The next is made when they have grown by this factor.
 const CHOICE_GROWTH_FACTOR: f64 = 4.0;
-/// Dictionaries cannot be spilled, so they may take only this share of the available memory.
-const MEMORY_DIVISOR: u64 = 8;
 /// One thread tabulates the checksum terms of at most this many dictionary entries, or this many per key
 /// of one shard.
 const MAX_TABULATED_COUNT: usize = 1 << 18;
@@ -139,8 +137,9 @@ impl Codecs {
             return;
         };
         let (current, next_index) = (self.get_current(), self.get_current_index() + 1);
-        let Some(free_bytes) =
-            (available_bytes / MEMORY_DIVISOR).checked_sub(self.get_used_bytes() as u64)
+        let Some(free_bytes) = memory_shares::DICTIONARIES
+            .compute_bytes(available_bytes)
+            .checked_sub(self.get_used_bytes() as u64)
         else {
             *chooser = None;
             return self.set_version(next_index, current.derive_codec(&[]));

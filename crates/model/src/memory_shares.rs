@@ -74,6 +74,9 @@ pub const TABLE_SPILLING: Share = create_share(58, 100);
 pub const INBOX_SPILLING: Share = create_share(66, 100);
 /// A block of queued entries, up to a fixed size.
 pub const INBOX_BLOCK: Share = create_share(1, 4096);
+/// A partition of a visited set with its new level, or a slice of the ranking of a level. Work on it
+/// takes up to three times as much.
+pub const WORKING_SET: Share = create_share(1, 16);
 /// The visited set of a sole shard is archived at this size, because it triples while it grows.
 pub const ARCHIVED_TABLE: Share = create_share(1, 6);
 /// The same for a visited set that cannot grow.
@@ -81,6 +84,8 @@ pub const ARCHIVED_FIXED_TABLE: Share = create_share(1, 2);
 
 // Of the free bytes of a run, which are the available bytes that nothing has charged.
 
+/// A visited set or a ranking stays whole up to this size, if that exceeds `WORKING_SET`.
+pub const UNDIVIDED_WORKING_SET: Share = create_share(1, 6);
 /// The trials of the planner, which are not charged.
 pub const PLANNER_TRIALS: Share = create_share(1, 4);
 /// The marks, the stack and the block cache of a decomposition into components.

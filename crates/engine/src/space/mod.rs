@@ -149,6 +149,13 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
 
     fn create_table(&self) -> Self::Table;
     fn get_table_bytes(&self, table: &Self::Table) -> usize;
+    /// Returns the memory of a visited set of `entry_count` entries, of which `open_count` are in its open
+    /// level, while that is closed. `None` if a table is small beside the sets to which it refers.
+    fn estimate_table_bytes(&self, _entry_count: u64, _open_count: u64) -> Option<u64> {
+        None
+    }
+    /// Returns the entries of `table`, with those of its open level.
+    fn count_table_entries(&self, table: &Self::Table) -> u64;
     /// Whether no insertion can make `table` larger.
     fn has_fixed_size(&self, _table: &Self::Table) -> bool {
         false

@@ -187,16 +187,16 @@ impl History {
         })
     }
 
-    /// Appends `entries`, whose states are `count_checksum`, as a new level.
-    pub fn push_level<S: StateSpace>(
+    /// Appends `entries` to `level`, which is the last level or a new one. `total` is given with the last
+    /// entries of a level, and has the states of the history through that level.
+    pub fn push_entries<S: StateSpace>(
         &mut self,
         space: &S,
         context: &mut S::Context,
         level: u32,
         entries: &[u64],
-        mut count_checksum: CountChecksum,
+        total: Option<CountChecksum>,
     ) {
-        count_checksum += self.get_total();
         let entry_length = space.get_entry_length();
         let word_count = space.get_compiled().get_description().word_count;
         let chunk_length =
@@ -206,7 +206,7 @@ impl History {
             let header = ChunkHeader {
                 level,
                 entry_count: (entries.len() / entry_length) as u32,
-                total: (chunks.len() == 0).then_some(count_checksum),
+                total: total.filter(|_| chunks.len() == 0),
             };
             self.push_chunk(header, space.pack_entries(context, entries), 0);
         }

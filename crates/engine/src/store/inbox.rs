@@ -46,6 +46,8 @@ pub struct Inbox {
     blocks: BTreeMap<(Channel, u64), Block>,
     next_sequence: u64,
     packed_bytes: usize,
+    /// Of all channels.
+    entry_count: u64,
     spill_file: Option<RecordFile>,
     memory: MemoryAccount,
 }
@@ -58,9 +60,14 @@ impl Inbox {
             blocks: BTreeMap::new(),
             next_sequence: 0,
             packed_bytes: 0,
+            entry_count: 0,
             spill_file,
             memory: MemoryAccount::new(budget),
         }
+    }
+
+    pub fn get_entry_count(&self) -> u64 {
+        self.entry_count
     }
 
     fn account_memory(&mut self) {
@@ -91,6 +98,7 @@ impl Inbox {
         entries: &[u64],
     ) -> RoundResult {
         self.append_open_entries(channel, entries);
+        self.entry_count += (entries.len() / space.get_entry_length()) as u64;
         if (self.open_bytes + size_of_val(entries)) as u64 > self.memory.budget.get_block_bytes() {
             self.create_blocks(space, context, 0)?;
         }
@@ -212,6 +220,7 @@ impl Inbox {
             let block_bytes = self.memory.budget.get_block_bytes() as usize;
             self.create_blocks(space, context, MAX_UNPACKED_BLOCK_COUNT * block_bytes)?;
         }
+        self.entry_count -= (buffer.as_ref().map_or(0, Vec::len) / space.get_entry_length()) as u64;
         match self.get_first_channel() {
             Some(_) => self.account_memory(),
             None => self.clear(),
@@ -241,7 +250,7 @@ impl Inbox {
     pub fn clear(&mut self) {
         self.open_entries.clear();
         self.blocks.clear();
-        (self.open_bytes, self.packed_bytes) = (0, 0);
+        (self.open_bytes, self.packed_bytes, self.entry_count) = (0, 0, 0);
         self.spill_file.iter_mut().for_each(RecordFile::remove);
         self.memory.set_bytes(0);
     }

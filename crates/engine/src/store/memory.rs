@@ -22,6 +22,8 @@ const MAX_BUFFER_BYTES: u64 = 4 << 20;
 const THREAD_BYTES: u64 = 8 << 20;
 /// Entries wait in blocks, each of which is packed and written as a whole.
 const MAX_BLOCK_BYTES: u64 = 128 << 10;
+/// Holds a few entries, whatever the spill threshold is.
+const MIN_WORKING_SET_BYTES: u64 = 256;
 
 /// What must move to disk. Each level includes those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -106,6 +108,28 @@ impl MemoryBudget {
         memory_shares::INBOX_BLOCK
             .compute_bytes(self.get_spill_threshold())
             .min(MAX_BLOCK_BYTES)
+    }
+
+    /// Returns the bytes of states that one task may hold, however full the memory is. Other runs can
+    /// lower the spill threshold to 0, which must not cut the work into single entries.
+    pub fn get_working_set_bytes(&self) -> u64 {
+        let min_threshold = self.spill_threshold.unwrap_or(self.memory_limit / 4);
+        let threshold = self.get_spill_threshold().max(min_threshold);
+        memory_shares::WORKING_SET
+            .compute_bytes(threshold)
+            .max(MIN_WORKING_SET_BYTES)
+    }
+
+    /// Returns the bytes of states that a task may hold if it starts now.
+    pub fn get_undivided_bytes(&self) -> u64 {
+        if !self.can_spill {
+            return u64::MAX;
+        }
+        let free_bytes =
+            (self.get_spill_threshold()).saturating_sub(self.lease.get_charged_bytes());
+        memory_shares::UNDIVIDED_WORKING_SET
+            .compute_bytes(free_bytes)
+            .max(self.get_working_set_bytes())
     }
 
     /// Returns the pressure, or an error if the pool has stopped the run.

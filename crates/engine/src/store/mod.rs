@@ -8,6 +8,7 @@ pub mod directory;
 pub mod history;
 pub mod inbox;
 pub mod memory;
+mod partitions;
 pub mod record_file;
 pub mod sender_log;
 pub mod shard;

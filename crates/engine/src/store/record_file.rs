@@ -50,6 +50,12 @@ impl RecordFile {
         }
     }
 
+    /// Creates a temporary file whose name is that of this one, followed by `suffix`.
+    pub fn create_sibling(&self, suffix: &str) -> Self {
+        let name = self.path.file_name().unwrap_or_default().to_string_lossy();
+        Self::create_temporary(&self.directory, &format!("{name}{suffix}"))
+    }
+
     /// Appends a record and returns its offset.
     pub fn append_record(&mut self, payload: &[u8], importance: Importance) -> io::Result<u64> {
         Ok(self.append_records(&[payload], importance)?[0])

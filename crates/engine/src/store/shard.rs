@@ -8,7 +8,9 @@ use fleetcheck_model::memory_shares;
 use super::archive::Archive;
 use super::directory::Importance;
 use super::history::History;
+use super::inbox::{Channel, Inbox};
 use super::memory::{MemoryAccount, MemoryBudget, Pressure, Workspace, describe_spill_error};
+use super::partitions::{Partitions, read_table, write_table};
 use super::record_file::RecordFile;
 use crate::error::{Interruption, RoundResult};
 use crate::search::ledger::Level;
@@ -21,6 +23,10 @@ const WORKSPACE_FACTOR: u64 = 3;
 /// A search of fewer levels moves to several shards instead of using an archive.
 const MIN_ARCHIVED_LEVEL: u32 = 256;
 const MIN_ARCHIVED_BYTES: usize = 16 << 10;
+/// New partitions have room to grow by at least this factor, since they are built from the history.
+const PARTITION_GROWTH_FACTOR: u64 = 3;
+/// An open level moves to the queues of new partitions in buffers of this many entries.
+const QUEUED_LENGTH: usize = 4096;
 
 /// Apart from its open level, the visited set holds exactly the states of the history that are not
 /// in the archive.
@@ -29,6 +35,8 @@ pub struct Shard<S: StateSpace> {
     /// `None` while it is spilled, or after an operation on it failed. It is then read from the
     /// spill file if that is current, and otherwise rebuilt from the history.
     table: Option<S::Table>,
+    /// Replace `table` once that would be too large.
+    partitions: Option<Partitions>,
     pub history: History,
     /// The entries that were inserted since the last level was closed.
     open_count: u64,
@@ -49,6 +57,7 @@ impl<S: StateSpace> Shard<S> {
         Self {
             space: Arc::clone(space),
             table: Some(space.create_table()),
+            partitions: None,
             history,
             open_count: 0,
             spill_file,
@@ -62,10 +71,91 @@ impl<S: StateSpace> Shard<S> {
         self.table.is_some()
     }
 
+    /// Whether entries can be inserted at once. Otherwise they wait in the inbox.
+    pub fn accepts_entries(&self) -> bool {
+        self.is_loaded() && !self.is_table_oversized()
+    }
+
+    /// Returns the memory of the visited set if `added_count` more entries are new in the open level, or
+    /// `None` if the set cannot be partitioned.
+    fn estimate_table_bytes(&self, added_count: u64) -> Option<u64> {
+        self.spill_file.as_ref()?;
+        let closed_count = self.history.get_entry_count();
+        let count_entries = |table| self.space.count_table_entries(table);
+        let entry_count = self.table.as_ref().map_or(closed_count, count_entries) + added_count;
+        (self.space).estimate_table_bytes(entry_count, entry_count.saturating_sub(closed_count))
+    }
+
+    fn is_table_oversized(&self) -> bool {
+        self.estimate_table_bytes(0) > Some(self.memory.budget.get_undivided_bytes())
+    }
+
+    /// Partitions the visited set if it is too large, or its partitions could become so with
+    /// `added_count` more entries.
+    fn bound_table(&mut self, context: &mut S::Context, added_count: u64) -> RoundResult {
+        let (space, budget) = (&*self.space, &self.memory.budget);
+        let (Some(bytes), Some(file)) = (self.estimate_table_bytes(added_count), &self.spill_file)
+        else {
+            return Ok(());
+        };
+        let min_count = bytes.div_ceil(budget.get_working_set_bytes());
+        let is_bounded = match &self.partitions {
+            // The first call of a level has counted all its entries.
+            Some(partitions) => self.open_count > 0 || min_count <= partitions.get_count(),
+            None => !self.is_table_oversized(),
+        };
+        if is_bounded {
+            return Ok(());
+        }
+        self.partitions = None;
+        let mut partitions = Partitions::new(PARTITION_GROWTH_FACTOR * min_count, file, budget);
+        tracing::debug!(
+            bytes,
+            count = partitions.get_count(),
+            "partitioning a visited set"
+        );
+        let close_table = |mut table| space.close_level(context, &mut table, true);
+        let open_entries = self.table.take().map(close_table).transpose()?;
+        self.spill_file.iter_mut().for_each(RecordFile::remove);
+        self.is_spill_current = false;
+        self.account_memory();
+        self.queue_chunks(context, &mut partitions, 0..self.history.get_chunk_count())?;
+        let space = &*self.space;
+        let insert_closed_entries = |context: &mut _, table: &mut _, entries: &_| {
+            space.insert_entries(context, table, entries)?;
+            space.close_level(context, table, true).map(drop)
+        };
+        partitions.update_tables(space, context, insert_closed_entries, |_, _| Ok(()))?;
+        for entries in open_entries
+            .unwrap_or_default()
+            .chunks(QUEUED_LENGTH * space.get_entry_length())
+        {
+            partitions.queue_entries(space, context, entries)?;
+        }
+        self.partitions = Some(partitions);
+        Ok(())
+    }
+
+    fn queue_chunks(
+        &self,
+        context: &mut S::Context,
+        partitions: &mut Partitions,
+        chunks: Range<usize>,
+    ) -> RoundResult {
+        let (space, mut entries) = (&*self.space, Vec::new());
+        for index in chunks {
+            space.get_compiled().check_abort()?;
+            (self.history.get_chunk(index)?).read_entries(space, context, &mut entries)?;
+            partitions.queue_entries(space, context, &entries)?;
+        }
+        Ok(())
+    }
+
     /// Waits until there is memory to load the visited set and to close a level.
     pub fn reserve_workspace(&self) -> Option<Workspace> {
         let table_bytes = match &self.table {
             Some(table) => self.space.get_table_bytes(table) as u64,
+            None if self.partitions.is_some() => self.memory.budget.get_working_set_bytes(),
             None => self.spill_file.as_ref().map_or(0, |file| file.length),
         };
         (self.memory.budget).reserve_workspace(WORKSPACE_FACTOR * table_bytes)
@@ -77,7 +167,7 @@ impl<S: StateSpace> Shard<S> {
             return Ok(table);
         }
         if let Some(file) = self.spill_file.as_ref().filter(|_| self.is_spill_current) {
-            return self.space.decode_table(context, &file.read_record(&mut 0)?);
+            return read_table(&*self.space, context, file);
         }
         let chunks = self.count_archived_chunks()..self.history.get_chunk_count();
         self.build_table(context, chunks)
@@ -101,6 +191,15 @@ impl<S: StateSpace> Shard<S> {
 
     /// Scans the visited set, and rebuilt ones for the states of the archive.
     pub fn audit_states(&mut self, context: &mut S::Context) -> RoundResult<AuditReport> {
+        self.bound_table(context, 0)?;
+        if let Some(partitions) = &self.partitions {
+            let mut audit = AuditReport::default();
+            partitions.visit_tables(&*self.space, context, |context, table| {
+                audit.merge(self.space.audit_table(context, table)?);
+                Ok(())
+            })?;
+            return Ok(audit);
+        }
         let table = self.take_table(context)?;
         let mut audit = self.space.audit_table(context, self.table.insert(table))?;
         for chunks in (self.archive.as_ref()).map_or_else(Vec::new, Archive::list_chunk_ranges) {
@@ -118,14 +217,35 @@ impl<S: StateSpace> Shard<S> {
         }
     }
 
+    /// Moves the entries of `channel` from `inbox` to the open level.
+    pub fn insert_inbox(
+        &mut self,
+        context: &mut S::Context,
+        inbox: &mut Inbox,
+        channel: Channel,
+    ) -> RoundResult {
+        loop {
+            let pending_count = inbox.get_entry_count();
+            let Some(entries) = inbox.pop_buffer(&*self.space, context, channel)? else {
+                return Ok(());
+            };
+            self.space.get_compiled().check_abort()?;
+            self.bound_table(context, pending_count)?;
+            self.insert_entries(context, &entries)?;
+        }
+    }
+
     /// Adds `entries` to the open level.
     pub fn insert_entries(&mut self, context: &mut S::Context, entries: &[u64]) -> RoundResult {
+        self.open_count += (entries.len() / self.space.get_entry_length()) as u64;
+        if let Some(partitions) = &mut self.partitions {
+            return partitions.queue_entries(&*self.space, context, entries);
+        }
         if self.table.is_none() {
             self.table = Some(self.take_table(context)?);
         }
         let table = self.table.as_mut().expect("the table was just loaded");
         self.is_spill_current = false;
-        self.open_count += (entries.len() / self.space.get_entry_length()) as u64;
         let new_entries = match &self.archive {
             Some(archive) => {
                 archive.select_new_entries((&*self.space, context), &self.history, entries)?
@@ -147,8 +267,8 @@ impl<S: StateSpace> Shard<S> {
         (self.table.as_mut()).map_or(Ok(true), |table| self.space.prepare_level(context, table))
     }
 
-    /// Makes the open level `level` of the history, and returns it with its entries. See
-    /// [`StateSpace::close_level`] for `is_complete`.
+    /// Makes the open level `level` of the history, and returns it with its entries, or with none if
+    /// the visited set has partitions. See [`StateSpace::close_level`] for `is_complete`.
     pub fn close_level(
         &mut self,
         context: &mut S::Context,
@@ -158,11 +278,22 @@ impl<S: StateSpace> Shard<S> {
         if std::mem::take(&mut self.open_count) == 0 {
             return Ok(Default::default());
         }
+        if let Some(mut partitions) = self.partitions.take() {
+            let chunk_count = self.history.get_chunk_count();
+            let result = self.close_partitions(context, &mut partitions, level, is_complete);
+            match result {
+                Ok(_) => self.partitions = Some(partitions),
+                Err(_) => self.history.truncate_chunks(chunk_count)?,
+            }
+            return Ok((result?, Vec::new()));
+        }
         let (mut table, space) = (self.take_table(context)?, &*self.space);
         let entries = space.close_level(context, &mut table, is_complete)?;
         let count_checksum = space.checksum_entries(context, &entries)?;
+        let mut total = self.history.get_total();
+        total += count_checksum;
         self.history
-            .push_level(space, context, level, &entries, count_checksum);
+            .push_entries(space, context, level, &entries, Some(total));
         self.table = Some(table);
         let closed = Level {
             count_checksum,
@@ -172,7 +303,43 @@ impl<S: StateSpace> Shard<S> {
         Ok((closed, entries))
     }
 
+    /// Inserts the queues of `partitions`, and appends the new entries to the history as `level`.
+    fn close_partitions(
+        &mut self,
+        context: &mut S::Context,
+        partitions: &mut Partitions,
+        level: u32,
+        is_complete: bool,
+    ) -> RoundResult<Level> {
+        let (space, mut total) = (&*Arc::clone(&self.space), self.history.get_total());
+        // The last chunk of a level has the total, so one entry is held back until that is known.
+        let (mut closed, mut last_entry) = (Level::default(), Vec::new());
+        let insert_entries = |context: &mut _, table: &mut _, entries: &_| {
+            space.insert_entries(context, table, entries)
+        };
+        partitions.update_tables(space, context, insert_entries, |context, table| {
+            let mut entries = space.close_level(context, table, is_complete)?;
+            closed.count_checksum += space.checksum_entries(context, &entries)?;
+            closed.entry_count += (entries.len() / space.get_entry_length()) as u64;
+            if last_entry.is_empty() {
+                last_entry =
+                    entries.split_off(entries.len().saturating_sub(space.get_entry_length()));
+            }
+            self.history
+                .push_entries(space, context, level, &entries, None);
+            drop(entries);
+            self.spill_history(context)
+        })?;
+        total += closed.count_checksum;
+        self.history
+            .push_entries(space, context, level, &last_entry, Some(total));
+        Ok(closed)
+    }
+
     pub fn discard_open_level(&mut self, context: &mut S::Context) {
+        self.partitions
+            .iter_mut()
+            .for_each(Partitions::clear_queues);
         if let (1.., Some(table)) = (std::mem::take(&mut self.open_count), &mut self.table) {
             self.space.discard_open_level(context, table);
         }
@@ -194,10 +361,23 @@ impl<S: StateSpace> Shard<S> {
             self.discard_table();
             return Ok(());
         }
+        let is_skipped = (self.space.get_compiled().problem.hooks).contains(Hook::SkipRollback);
+        let indexes = if is_skipped { 0..0 } else { indexes };
+        self.bound_table(context, 0)?;
+        if let Some(mut partitions) = self.partitions.take() {
+            self.queue_chunks(context, &mut partitions, indexes)?;
+            let space = &*self.space;
+            let remove_entries = |context: &mut _, table: &mut _, entries: &_| {
+                space.remove_entries(context, table, entries)
+            };
+            partitions.update_tables(space, context, remove_entries, |_, _| Ok(()))?;
+            self.history.truncate_chunks(kept_count)?;
+            self.partitions = Some(partitions);
+            return Ok(());
+        }
         let (mut table, mut entries) = (self.take_table(context)?, Vec::new());
         self.is_spill_current = false;
-        let is_skipped = (self.space.get_compiled().problem.hooks).contains(Hook::SkipRollback);
-        for index in indexes.rev().filter(|_| !is_skipped) {
+        for index in indexes.rev() {
             self.space.get_compiled().check_abort()?;
             (self.history.get_chunk(index)?).read_entries(&*self.space, context, &mut entries)?;
             self.space.remove_entries(context, &mut table, &entries)?;
@@ -256,16 +436,27 @@ impl<S: StateSpace> Shard<S> {
         let (space, mut entries, mut level) = (Arc::clone(&self.space), Vec::new(), None);
         loop {
             space.get_compiled().check_abort()?;
-            // A table that is rebuilt from the history must not include the next chunk.
-            let mut table = self.take_table(context)?;
+            // A table that is rebuilt from the history must not include the next chunk. One that is too
+            // large is built when it is needed.
+            let is_inserted =
+                !self.is_table_oversized() && (self.is_loaded() || self.archive.is_some());
+            let table = is_inserted.then(|| self.take_table(context)).transpose()?;
+            self.table = None;
             let header = self.history.load_chunk(&*space, context, &mut entries)?;
-            space.insert_entries(context, &mut table, &entries)?;
-            let inserted = space.close_level(context, &mut table, true)?;
-            self.table = Some(table);
-            let count_checksum = space.checksum_entries(context, &inserted)?;
+            let count_checksum = space.checksum_entries(context, &entries)?;
+            let mut inserted = count_checksum;
+            if let Some(mut table) = table {
+                space.insert_entries(context, &mut table, &entries)?;
+                let new_entries = space.close_level(context, &mut table, true)?;
+                inserted = space.checksum_entries(context, &new_entries)?;
+                self.table = Some(table);
+            }
+            if header.total.is_none() {
+                self.spill_history(context)?;
+            }
             *total += count_checksum;
             if *level.get_or_insert(header.level) != header.level
-                || count_checksum != space.checksum_entries(context, &entries)?
+                || count_checksum != inserted
                 || header.total.is_some_and(|recorded| recorded != *total)
             {
                 return Err(Interruption::DataLoss.into());
@@ -333,9 +524,7 @@ impl<S: StateSpace> Shard<S> {
             && let (Some(table), Some(file)) = (&self.table, &mut self.spill_file)
         {
             if !self.is_spill_current {
-                let bytes = self.space.encode_table(context, table)?;
-                file.length = 0;
-                (file.append_record(&bytes, Importance::Required)).map_err(describe_spill_error)?;
+                write_table(&*self.space, context, table, file)?;
             }
             (self.table, self.is_spill_current) = (None, true);
             self.account_memory();
@@ -346,7 +535,12 @@ impl<S: StateSpace> Shard<S> {
     /// Whether a file that holds the only copy of some states is missing or truncated.
     pub fn has_lost_file(&self) -> bool {
         let spill_file = self.spill_file.as_ref().filter(|_| self.table.is_none());
-        !spill_file.is_none_or(RecordFile::is_present) || self.history.has_lost_file()
+        !spill_file.is_none_or(RecordFile::is_present)
+            || self
+                .partitions
+                .as_ref()
+                .is_some_and(Partitions::has_lost_file)
+            || self.history.has_lost_file()
     }
 
     fn account_memory(&mut self) {
@@ -371,6 +565,7 @@ impl<S: StateSpace> Shard<S> {
     /// Empties the shard and deletes its files.
     pub fn clear(&mut self) {
         self.history.clear();
+        self.partitions = None;
         self.spill_file.iter_mut().for_each(RecordFile::remove);
         (self.archive.iter_mut()).for_each(|archive| archive.truncate_generations(0));
         self.table = Some(self.space.create_table());

@@ -35,17 +35,13 @@ const MAX_NARROW_TIME: std::time::Duration = std::time::Duration::from_millis(20
 /// `may_pause`, it returns `None` when garbage should be collected first.
 fn close_level<S: StateSpace>(
     state: &mut ThreadState<S>,
-    space: &S,
     shard: &OwnedShard<S>,
     level: u32,
     may_pause: bool,
 ) -> RoundResult<Option<(Level, Vec<u64>)>> {
     let (mut states, mut inbox) = (shard.states.lock(), shard.inbox.lock());
     let (context, _workspace) = (&mut state.context, states.reserve_workspace());
-    while let Some(entries) = inbox.pop_buffer(space, context, Channel::Successors(level))? {
-        space.get_compiled().check_abort()?;
-        states.insert_entries(context, &entries)?;
-    }
+    states.insert_inbox(context, &mut inbox, Channel::Successors(level))?;
     if may_pause && !states.prepare_level(context)? {
         return Ok(None);
     }
@@ -198,20 +194,17 @@ fn replay_level<S: StateSpace>(
 
 /// Closes `level` in the shards that do not hold it yet.
 pub fn close_shards<S: StateSpace>(round: &mut Round<S>, level: u32) -> RoundResult {
-    let (space, shards) = (
-        round.destinations.space,
-        round.destinations.shards.owned.iter(),
-    );
-    let pending = Mutex::new(Vec::from_iter(
-        shards
-            .rev()
-            .filter(|shard| shard.level_count.load(Relaxed) <= level),
-    ));
+    let (space, shards) = (round.destinations.space, &round.destinations.shards.owned);
+    let is_open = |shard: &&Arc<OwnedShard<S>>| shard.level_count.load(Relaxed) <= level;
+    let mut pending = Vec::from_iter(shards.iter().rev().filter(is_open));
+    // The loaded visited sets are taken first, so that they make room for the spilled ones.
+    pending.sort_by_cached_key(|shard| shard.states.lock().is_loaded());
+    let pending = Mutex::new(pending);
     let shard_count = pending.lock().len();
     (round.threads).run_until_idle(shard_count, round.destinations, |state| {
         let shard = pending.lock().pop()?;
         let result = (space.get_compiled().check_abort().map_err(Into::into))
-            .and_then(|()| close_level(state, space, shard, level, true));
+            .and_then(|()| close_level(state, shard, level, true));
         Some(result.map(|closed| pending.lock().extend(closed.is_none().then_some(shard))))
     })
 }
@@ -221,7 +214,7 @@ pub fn close_shards<S: StateSpace>(round: &mut Round<S>, level: u32) -> RoundRes
 pub fn explore_level<S: StateSpace>(
     round: &mut Round<S>,
     step: LevelStep,
-    numbers: &LevelNumbers,
+    numbers: &mut LevelNumbers,
     queue: &ChunkQueue,
 ) -> RoundResult<LevelReport> {
     let destinations = round.destinations;
@@ -329,23 +322,31 @@ fn expand_chunks<S: StateSpace>(
     round: &mut Round<S>,
     chunks: Vec<ChunkSlice>,
     step: LevelStep,
-    numbers: &LevelNumbers,
+    numbers: &mut LevelNumbers,
     queue: &ChunkQueue,
 ) -> RoundResult<CountChecksum> {
     let (destinations, space) = (round.destinations, round.destinations.space);
-    let slices = Vec::from_iter(round.split_chunks(chunks).into_iter().enumerate());
-    let mut expanded = round.run_tasks(&slices, |state, (index, slice)| {
-        let (context, mut entries) = (&mut state.context, Vec::new());
-        slice.read_entries(space, context, &mut entries)?;
-        numbers.number_entries(space, &mut entries)?;
-        if !step.is_stealing || !queue.needs_chunk(slices.len() - index - 1) {
-            return expand_entries(state, &entries, step, destinations);
-        }
-        let channel = Channel::Successors(step.level);
-        let messages = space.convert_rows(context, &entries, Form::Messages);
-        queue.push_chunk(wire::encode_batch(space, context, channel, &messages)?);
-        Ok(CountChecksum::default())
-    })?;
+    let tasks = Vec::from_iter(round.split_chunks(chunks).into_iter().enumerate());
+    let mut expanded = CountChecksum::default();
+    for slice_index in 0..numbers.get_slice_count() {
+        numbers.load_slice(round, step.level, slice_index)?;
+        expanded += round.run_tasks(&tasks, |state, (index, task)| {
+            let (context, mut entries) = (&mut state.context, Vec::new());
+            task.read_entries(space, context, &mut entries)?;
+            numbers.retain_slice_entries(space, &mut entries);
+            numbers.number_entries(space, &mut entries)?;
+            if entries.is_empty()
+                || !step.is_stealing
+                || !queue.needs_chunk(tasks.len() - index - 1)
+            {
+                return expand_entries(state, &entries, step, destinations);
+            }
+            let channel = Channel::Successors(step.level);
+            let messages = space.convert_rows(context, &entries, Form::Messages);
+            queue.push_chunk(wire::encode_batch(space, context, channel, &messages)?);
+            Ok(CountChecksum::default())
+        })?;
+    }
     if step.is_stealing {
         queue.mark_complete();
         expanded += (round.threads).run_until_idle(usize::MAX, destinations, |state| {
@@ -379,7 +380,7 @@ pub fn explore_narrow_levels<S: StateSpace>(
     loop {
         let previous_count = state.router.received.count;
         let (mut inserted, mut entries) =
-            close_level(state, space, shard, step.level, false)?.expect("it does not pause");
+            close_level(state, shard, step.level, false)?.expect("it does not pause");
         if report.levels.is_empty() && !entries.is_empty() {
             let (context, entry_count) = (&mut state.context, inserted.entry_count as usize);
             let packed = space.pack_entries(context, &std::mem::take(&mut entries));

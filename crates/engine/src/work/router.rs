@@ -377,7 +377,7 @@ impl MessageRouter {
                     return Ok(false);
                 }
             }
-            let states = states.filter(|states| states.is_loaded());
+            let states = states.filter(|states| states.accepts_entries());
             let is_inserted = states.is_some();
             match states {
                 Some(mut states) => states.insert_entries(context, rows)?,

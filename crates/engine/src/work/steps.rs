@@ -6,6 +6,7 @@ use super::round::Round;
 use super::{audit, level, level_sample, transfer};
 use crate::error::{Interruption, RoundResult};
 use crate::search::load::Effort;
+use crate::search::numbering::RankPhase;
 use crate::search::report::{ShardMeasurements, StepResult};
 use crate::search::step::Step;
 use crate::space::StateSpace;
@@ -39,10 +40,18 @@ pub fn run_step<S: StateSpace>(
                 return Err(Interruption::ShallowViolation.into());
             }
             level::close_shards(round, step.level)?;
-            let numbers = std::mem::take(numbers).complete_numbers(round, input, *step)?;
-            StepResult::Level(level::explore_level(round, *step, &numbers, input.chunks)?)
+            let mut numbers = std::mem::take(numbers).complete_numbers(round, input, *step)?;
+            StepResult::Level(level::explore_level(
+                round,
+                *step,
+                &mut numbers,
+                input.chunks,
+            )?)
         }
         Step::Rank { next, phase } => {
+            if matches!(phase, RankPhase::Sample) {
+                level::close_shards(round, next.level)?;
+            }
             StepResult::Rank(numbers.run_phase(round, input, *next, phase)?)
         }
         Step::Sample { .. } => {
@@ -77,7 +86,7 @@ pub fn run_step<S: StateSpace>(
             StepResult::None
         }
         Step::Install => {
-            round.visit_shards(|state, shard| transfer::install_shard(state, shard, space))?;
+            round.visit_shards(transfer::install_shard)?;
             StepResult::None
         }
         Step::Audit => StepResult::Audit(audit::audit_shards(

@@ -96,14 +96,10 @@ pub fn install_shard<S: StateSpace>(
         context, router, ..
     }: &mut ThreadState<S>,
     shard: &OwnedShard<S>,
-    space: &S,
 ) -> RoundResult {
     let (mut states, mut inbox) = (shard.states.lock(), shard.inbox.lock());
     while let Some(channel @ Channel::Transfers(level)) = inbox.get_first_channel() {
-        while let Some(entries) = inbox.pop_buffer(space, context, channel)? {
-            space.get_compiled().check_abort()?;
-            states.insert_entries(context, &entries)?;
-        }
+        states.insert_inbox(context, &mut inbox, channel)?;
         router.received.count += states.get_open_count();
         states.close_level(context, level, true)?;
         states.spill_closed_levels(context)?;

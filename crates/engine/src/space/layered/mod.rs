@@ -282,6 +282,10 @@ impl StateSpace for LayeredSpace {
         CoreTable::new(self.get_entry_length())
     }
 
+    fn count_table_entries(&self, table: &CoreTable) -> u64 {
+        (table.get_entries().len() / self.get_entry_length()) as u64
+    }
+
     fn get_table_bytes(&self, table: &CoreTable) -> usize {
         table.get_byte_count()
     }

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::shard_map::{Assignment, HASH_LIMIT, MAX_SHARD_COUNT, ShardMap};
 
 const SHARDS_PER_THREAD: u64 = 8;
+/// Lost ranges are cut until the map has this many times the shards of a new one.
+const MAX_FRAGMENTATION: u64 = 4;
 
 /// What a member can take on. The default is that of a member which the search does not use.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -52,15 +54,24 @@ fn scale(value: u64, numerator: u64, denominator: u64) -> u64 {
     (u128::from(value) * u128::from(numerator) / u128::from(denominator.max(1))) as u64
 }
 
+/// How the ranges without a surviving shard are divided.
+#[derive(Clone, Copy, Debug)]
+pub enum GapPolicy {
+    /// Among the members that own less than their share, so that no other grows.
+    FillDeficits,
+    /// Among all members, so that they rebuild the states together.
+    ShareEvenly,
+}
+
 /// Keeps the surviving shards that hold the most levels without overlapping. The rest of the hash
-/// space becomes empty shards of the members that own less than their share.
+/// space becomes empty shards. No cut leaves a shard below a fixed size, which bounds their number.
 pub fn assign_shards(
     mut survivors: Vec<Assignment>,
     capacities: &[Capacity],
     weights: &[u64],
+    policy: GapPolicy,
 ) -> ShardMap {
     survivors.sort_by_key(|shard| (Reverse(shard.level_count), shard.owner, shard.range.start));
-    survivors.truncate(MAX_SHARD_COUNT / 3);
     let mut kept = BTreeMap::<u64, Assignment>::new();
     for shard in survivors {
         let previous = kept.range(..shard.range.end).next_back();
@@ -84,28 +95,41 @@ pub fn assign_shards(
 
     let mut gaps = find_gaps(&shards);
     let gap_size = gaps.iter().map(|gap| gap.end - gap.start).sum();
-    let total_deficit = deficits.iter().sum();
-    for (member, &deficit) in deficits
-        .iter()
-        .enumerate()
-        .filter(|(_, deficit)| **deficit > 0)
-    {
-        let mut quota = scale(gap_size, deficit, total_deficit) + 1;
-        // A member rebuilds with all its threads, however small its quota is.
-        let shard_count = count_member_shards(capacities[member], member_count);
-        let shard_size = (targets[member].div_ceil(shard_count) + 1)
+    let portions = match policy {
+        GapPolicy::FillDeficits => &deficits,
+        GapPolicy::ShareEvenly => &targets,
+    };
+    let total_portion = portions.iter().sum();
+    let mut members = Vec::from_iter((0..weights.len()).filter(|&member| portions[member] > 0));
+    // The shards may be too few for all members.
+    members.sort_by_key(|&member| Reverse(deficits[member]));
+    let count_shards = |member: usize| count_member_shards(capacities[member], member_count);
+    let used_members = (0..weights.len()).filter(|&member| weights[member] > 0);
+    let max_count = MAX_FRAGMENTATION * used_members.map(count_shards).sum::<u64>();
+    let min_size = HASH_LIMIT / max_count.min(MAX_SHARD_COUNT as u64 / 2);
+    let mut excess = 0;
+    for member in members {
+        let quota = scale(gap_size, portions[member], total_portion).saturating_sub(excess) + 1;
+        // A member rebuilds with all its threads, if its quota has enough shards.
+        let shard_size = (targets[member].div_ceil(count_shards(member)) + 1)
             .min(quota.div_ceil(capacities[member].thread_count.into()));
-        while let Some(gap) = gaps.last_mut().filter(|_| quota > 0) {
-            let start = gap.end - (gap.end - gap.start).min(quota).min(shard_size);
+        let mut assigned_size = 0;
+        while let Some(gap) = gaps.last_mut().filter(|_| assigned_size < quota) {
+            let size = (quota - assigned_size).min(shard_size).max(min_size);
+            let start = match gap.end - gap.start >= size + min_size {
+                true => gap.end - size,
+                false => gap.start,
+            };
             shards.push(Assignment {
                 range: start..gap.end,
                 owner: member as u32,
                 level_count: 0,
             });
-            quota -= gap.end - start;
+            assigned_size += gap.end - start;
             gap.end = start;
             gaps.pop_if(|gap| gap.is_empty());
         }
+        excess = assigned_size.saturating_sub(quota);
     }
     ShardMap::new(shards)
 }
@@ -156,32 +180,111 @@ pub fn balance_pieces(mut pieces: Vec<Piece>, weights: &[u64]) -> ShardMap {
 mod tests {
     use super::*;
 
+    const CAPACITY: Capacity = Capacity {
+        thread_count: 1,
+        memory_limit: 1 << 30,
+    };
+
+    /// Returns the map of `member_count` members after `map` has lost the shards of the members that
+    /// satisfy `is_lost`, and the size of the ranges that each member rebuilds.
+    fn lose_members(
+        map: &ShardMap,
+        member_count: usize,
+        policy: GapPolicy,
+        is_lost: impl Fn(u32) -> bool,
+    ) -> (ShardMap, Vec<u64>) {
+        let mut survivors = map.shards.clone();
+        survivors.retain(|shard| !is_lost(shard.owner));
+        survivors.iter_mut().for_each(|shard| shard.level_count = 1);
+        let map = assign_shards(
+            survivors.clone(),
+            &vec![CAPACITY; member_count],
+            &vec![1; member_count],
+            policy,
+        );
+        assert!(
+            survivors
+                .iter()
+                .all(|shard| map.shards[map.find_shard(shard.range.start)] == *shard)
+        );
+        let sizes = sum_sizes(
+            map.shards.iter().filter(|shard| shard.level_count == 0),
+            member_count,
+        );
+        (map, sizes)
+    }
+
+    fn sum_sizes<'a>(
+        shards: impl Iterator<Item = &'a Assignment>,
+        member_count: usize,
+    ) -> Vec<u64> {
+        let mut sizes = vec![0; member_count];
+        shards.for_each(|shard| sizes[shard.owner as usize] += shard.range.end - shard.range.start);
+        sizes
+    }
+
+    fn create_map(member_count: usize) -> ShardMap {
+        lose_members(
+            &ShardMap::default(),
+            member_count,
+            GapPolicy::ShareEvenly,
+            |_| false,
+        )
+        .0
+    }
+
     #[test]
     fn repeated_losses_keep_the_hash_space_tiled_and_balanced() {
-        let capacity = Capacity {
-            thread_count: 1,
-            memory_limit: 1 << 30,
-        };
-        let mut map = assign_shards(Vec::new(), &[capacity; 600], &[1; 600]);
-        for member_count in [599, 400, 24, 23, 1] {
-            let mut survivors = map.shards.clone();
-            survivors.retain(|shard| shard.owner < member_count);
-            survivors.iter_mut().for_each(|shard| shard.level_count = 1);
-            map = assign_shards(
-                survivors.clone(),
-                &vec![capacity; member_count as usize],
-                &vec![1; member_count as usize],
-            );
-            assert!(survivors.iter().all(|shard| {
-                map.shards[map.find_shard(shard.range.start)] == *shard
-                    && map.shards[map.find_shard(shard.range.end - 1)] == *shard
-            }));
-            let mut shares = vec![0; member_count as usize];
-            for shard in &map.shards {
-                shares[shard.owner as usize] += shard.range.end - shard.range.start;
+        for policy in [GapPolicy::FillDeficits, GapPolicy::ShareEvenly] {
+            let mut map = create_map(600);
+            for member_count in [599, 400, 24, 23, 1] {
+                (map, _) = lose_members(&map, member_count, policy, |owner| {
+                    owner as usize >= member_count
+                });
+                let mean = HASH_LIMIT / member_count as u64;
+                let sizes = sum_sizes(map.shards.iter(), member_count);
+                let max_size = sizes.into_iter().max().unwrap();
+                assert!(
+                    max_size < mean + mean / 25,
+                    "{member_count} members: {max_size} exceeds {mean}"
+                );
             }
-            let mean = HASH_LIMIT / u64::from(member_count);
-            assert!(shares.iter().all(|share| share.abs_diff(mean) < mean / 100));
+        }
+    }
+
+    #[test]
+    fn any_number_of_losses_keeps_healthy_shards_in_a_bounded_map() {
+        for (member_count, loss_count, max_shard_count) in [(8, 2000, 2048), (600, 100, 32_768)] {
+            let (mut map, mut random) = (create_map(member_count), fastrand::Rng::with_seed(1));
+            for _ in 0..loss_count {
+                let lost_member = random.u32(..member_count as u32);
+                (map, _) = lose_members(&map, member_count, GapPolicy::ShareEvenly, |owner| {
+                    owner == lost_member
+                });
+                assert!(
+                    map.shards.len() <= max_shard_count,
+                    "{} shards",
+                    map.shards.len()
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn an_empty_replacement_rebuilds_the_lost_range_alone_only_to_fill_its_deficit() {
+        for (member_count, min_rebuilder_count) in [(8, 8), (128, 32), (600, 32)] {
+            let compute_max_size = |policy| {
+                let (_, sizes) =
+                    lose_members(&create_map(member_count), member_count, policy, |owner| {
+                        owner == 3
+                    });
+                sizes.into_iter().max().unwrap()
+            };
+            let lost_size = HASH_LIMIT / member_count as u64;
+            assert!(
+                compute_max_size(GapPolicy::ShareEvenly) < lost_size / min_rebuilder_count * 9 / 8
+            );
+            assert!(compute_max_size(GapPolicy::FillDeficits) > lost_size / 100 * 95);
         }
     }
 }

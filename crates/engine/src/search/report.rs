@@ -169,6 +169,8 @@ pub struct MemberInventory {
     pub capacity: Capacity,
     /// The factor by which its speed scaled its share in the last epoch.
     pub speed_factor: f64,
+    /// See `Storage::is_short_of_space`.
+    pub is_short_of_space: bool,
     /// Of its compiled problem.
     pub fingerprint: u64,
 }

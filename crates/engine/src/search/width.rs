@@ -7,7 +7,7 @@ use fleetcheck_model::memory_shares;
 
 use super::Search;
 use super::load::Load;
-use super::placement;
+use super::placement::{self, GapPolicy};
 use super::planning::decode_plan;
 use super::shard_map::{Assignment, HASH_LIMIT, ShardMap};
 use crate::{Problem, Tuning};
@@ -234,6 +234,7 @@ pub fn request_width(
 /// Makes a map of the ledger's width that keeps what it can of `survivors`, and selects its members.
 pub fn create_map(
     mut survivors: Vec<Assignment>,
+    policy: GapPolicy,
     search: &mut Search,
     problem: &Problem,
 ) -> ShardMap {
@@ -266,7 +267,7 @@ pub fn create_map(
     let mut owners = BTreeSet::from_iter(survivors.iter().map(|shard| shard.owner as usize));
     owners.extend(owners.is_empty().then_some(best_member));
     let capacities = balancer.select_members(ledger.width, owners);
-    placement::assign_shards(survivors, &capacities, &balancer.weights)
+    placement::assign_shards(survivors, &capacities, &balancer.weights, policy)
 }
 
 #[cfg(test)]

@@ -23,7 +23,7 @@ use archive::Archive;
 use directory::RunDirectory;
 use history::History;
 use inbox::Inbox;
-use memory::MemoryBudget;
+use memory::{MemoryBudget, Pressure};
 use record_file::RecordFile;
 use sender_log::SenderLog;
 use shard::Shard;
@@ -60,6 +60,15 @@ pub struct Storage {
 impl Storage {
     pub fn create_temporary_file(&self, name: &str) -> Option<RecordFile> {
         Some(RecordFile::create_temporary(self.directory.as_ref()?, name))
+    }
+
+    /// Whether more states would be spilled, or the disk is too full for optional data.
+    pub fn is_short_of_space(&self) -> bool {
+        self.budget.get_pressure() >= Pressure::Tables || !self.has_room_for_optional_data()
+    }
+
+    pub fn has_room_for_optional_data(&self) -> bool {
+        (self.directory.as_ref()).is_none_or(|directory| directory.has_room_for_optional_data())
     }
 
     pub fn create_sender_log(&self, is_enabled: bool) -> SenderLog {

@@ -125,8 +125,7 @@ impl<S: StateSpace> ShardExecutor<S> {
             }
         }
         (self.shared_memory).set_bytes(self.shards.space.get_shared_bytes());
-        let directory = self.shards.storage.directory.as_ref();
-        if directory.is_some_and(|directory| !directory.has_room_for_optional_data()) {
+        if !self.shards.storage.has_room_for_optional_data() {
             self.log.discard_levels();
         }
         match result {
@@ -301,6 +300,7 @@ impl<S: StateSpace> ShardExecutor<S> {
                 index: input.member,
                 capacity: self.capacity,
                 speed_factor: self.speed_factor,
+                is_short_of_space: self.shards.storage.is_short_of_space(),
                 fingerprint,
             }],
         })

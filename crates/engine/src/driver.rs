@@ -366,6 +366,7 @@ impl Driver {
             .filter(|_| self.strategy == ledger.strategy);
         let stored_count = executor.map_or(0, |executor| executor.count_stored_states());
         *self.compiled.round_orbit_count.lock() = 0;
+        self.compiled.audited_count.store(0, Relaxed);
         let has_tail = self.compiled.problem.order == SearchOrder::Levels
             && !matches!(self.search.step, Step::Inventory);
         let ledger_tail = has_tail.then(|| self.logged.get_tail(ledger)).flatten();

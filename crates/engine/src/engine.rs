@@ -229,7 +229,10 @@ impl Participant for Engine {
             true => 0,
             false => *self.compiled.round_orbit_count.lock(),
         };
+        let audited_count = u128::from(self.compiled.audited_count.load(Relaxed));
+        let percentage = (100 * audited_count / progress.owned_state_count.max(1)).min(100);
         Progress {
+            audited_percentage: progress.audited_percentage.map(|_| percentage as u8),
             state_count: progress.state_count.saturating_add(round_state_count),
             is_handed_over: progress.is_handed_over && self.is_leaving.load(Relaxed),
             memory_bytes: measure_anonymous_bytes(),

@@ -47,6 +47,8 @@ pub fn describe_progress(search: &Search, compiled: &CompiledProblem) -> Progres
             _ => false,
         },
         is_safety_complete,
+        audited_percentage: (matches!(search.step, Step::Audit) && ledger.strategy.plan.is_none())
+            .then_some(0),
         has_counterexample: has_counterexample(search),
         has_symmetry: compiled.problem.symmetry.is_some(),
         execution: Some(describe_execution(search, compiled).into()),

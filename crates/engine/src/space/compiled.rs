@@ -1,7 +1,7 @@
 //! What both state spaces need of a problem: its native code for single states.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use fleetcheck_model::{
@@ -32,6 +32,8 @@ pub struct CompiledProblem {
     pub liveness: fleetcheck_liveness::Problem,
     /// At least the orbits that this member's sets have gained in the running round, which no level holds yet.
     pub round_orbit_count: Arc<Mutex<u128>>,
+    /// The flat states of this member that are in the digest of the running audit.
+    pub audited_count: Arc<AtomicU64>,
     /// Built when it is first needed. The error says why the model does not suit sets.
     symbolic_model: Mutex<Option<Result<Arc<SymbolicModel>, String>>>,
     /// Serves [`Problem::set_model`].
@@ -64,6 +66,7 @@ impl CompiledProblem {
                 planted_fault: problem.hooks.get_liveness_fault(),
             },
             round_orbit_count: Arc::default(),
+            audited_count: Arc::default(),
             preparation: SetPreparation::default(),
             symbolic_model: Mutex::default(),
             screening_thread_count: Arc::default(),
@@ -89,6 +92,7 @@ impl CompiledProblem {
             screening_thread_count: Arc::clone(&self.screening_thread_count),
             memory: Arc::clone(&self.memory),
             round_orbit_count: Arc::clone(&self.round_orbit_count),
+            audited_count: Arc::clone(&self.audited_count),
             symbolic_model: Mutex::default(),
             preparation: SetPreparation::default(),
         }

@@ -197,11 +197,12 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
         table: &mut Self::Table,
         entries: &[u64],
     ) -> RoundResult;
-    /// Scans `table`, which has no open level.
+    /// Scans `table`, which has no open level. Unless it `needs_digest`, it may omit the concrete states.
     fn audit_table(
         &self,
         context: &mut Self::Context,
         table: &Self::Table,
+        needs_digest: bool,
     ) -> RoundResult<AuditReport>;
 
     /// Returns the weight and statistics of the tables that were audited since the last call, if

@@ -252,8 +252,10 @@ pub fn format_extent(progress: &Progress) -> String {
     let execution = (progress.execution.as_ref()).map_or_else(String::new, |execution| {
         format!(" ({})", format_execution(execution))
     });
+    let percentage = (progress.audited_percentage)
+        .map_or_else(String::new, |percentage| format!(" ({percentage}%)"));
     format!(
-        "{}: {unit} {depth}, {states} distinct{finding}{execution}",
+        "{}{percentage}: {unit} {depth}, {states} distinct{finding}{execution}",
         progress.phase
     )
 }
@@ -312,6 +314,22 @@ fn format_progress(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_audit_shows_its_percentage() {
+        let progress = Progress {
+            phase: "auditing".to_owned(),
+            audited_percentage: Some(43),
+            has_levels: true,
+            depth: 2,
+            state_count: 9,
+            ..Progress::default()
+        };
+        assert_eq!(
+            format_extent(&progress),
+            "auditing (43%): depth 2, 9 distinct"
+        );
+    }
 
     #[test]
     fn progress_line_has_counts_rate_forecast_and_cluster_health() {

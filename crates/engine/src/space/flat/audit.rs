@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_flat::Rows;
 use fleetcheck_model::{Expander, StateChecksum, multiply_checksums, scale_checksum};
@@ -48,14 +49,22 @@ impl Auditor {
         codecs: &Codecs,
         converter: &mut Converter,
         expander: &mut dyn Expander,
+        needs_digest: bool,
     ) -> Result<AuditReport, EngineError> {
         let (codec, Converter { stored, hashes, .. }) =
             (codecs.get_codec(table.codec_index), converter);
-        let is_tabulated = self.compiled.canonicalizer.is_none()
+        let is_tabulated = needs_digest
+            && self.compiled.canonicalizer.is_none()
             && self.compiled.get_description().has_bitwise_checksum()
             && table.keys.get_key_count() >= MIN_TABULATED_KEY_COUNT;
         let terms = is_tabulated
-            .then(|| codecs.get_term_tables(table.codec_index, table.keys.get_key_count(), self))
+            .then(|| {
+                codecs.get_term_tables(
+                    table.codec_index,
+                    table.keys.get_key_count(),
+                    self.create_term_function(),
+                )
+            })
             .flatten();
         let mut report = AuditReport::default();
         let scan = table.keys.try_visit_keys(|keys| {
@@ -64,6 +73,10 @@ impl Auditor {
             }
             codec.hash_keys(keys, hashes);
             report.stored += checksum_hashes(hashes);
+            if !needs_digest {
+                return ControlFlow::Continue(());
+            }
+            (self.compiled.audited_count).fetch_add(hashes.len() as u64, Relaxed);
             if let Some(checksum) = terms.and_then(|terms| terms.compute_checksum(keys)) {
                 report.concrete += CountChecksum {
                     count: hashes.len() as u128,
@@ -93,7 +106,7 @@ impl Auditor {
     }
 
     /// Returns a function that gives the term of a stored state, without the constant words.
-    pub fn create_term_function(&self) -> impl FnMut(&[u64]) -> u128 {
+    fn create_term_function(&self) -> impl FnMut(&[u64]) -> u128 {
         let mut state = vec![0; self.compiled.get_description().word_count];
         move |stored| match &self.projection {
             None => self.checksum.compute_term(stored),

@@ -9,8 +9,6 @@ use fleetcheck_flat::{Codec, Rows, StateSample, TermTables, propose_codec};
 use fleetcheck_model::{Field, memory_shares};
 use parking_lot::Mutex;
 
-use super::audit::Auditor;
-
 const MAX_VERSION_COUNT: usize = 24;
 /// The first choice is made when the expanded states have this many words.
 const FIRST_CHOICE_WORDS: f64 = (1 << 19) as f64;
@@ -91,13 +89,13 @@ impl Codecs {
         &self,
         index: usize,
         key_count: usize,
-        auditor: &Auditor,
+        compute_term: impl FnMut(&[u64]) -> u128,
     ) -> Option<&TermTables> {
         let Version { codec, term_tables } = self.get_version(index);
         let entry_count: usize = codec.list_dictionaries().map(|(_, count)| count).sum();
         let create = || {
             (entry_count <= MAX_TABULATED_COUNT.max(MAX_TABULATED_RATIO * key_count))
-                .then(|| TermTables::new(codec, auditor.create_term_function()))?
+                .then(|| TermTables::new(codec, compute_term))?
         };
         term_tables.get_or_init(create).as_ref()
     }

@@ -19,6 +19,7 @@ mod rows;
 mod sample;
 pub mod slots;
 mod sorted_rows;
+mod summary;
 mod table;
 mod terms;
 
@@ -36,6 +37,7 @@ pub use processor::ALLOWS_AVX512;
 pub use processor::{prefetch_element, run_vectorized};
 pub use rows::Rows;
 pub use sample::StateSample;
+pub use summary::CodecSummary;
 pub use table::{KeyTable, TableScratch};
 pub use terms::TermTables;
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use fleetcheck_flat::CodecSummary;
 use serde::{Deserialize, Serialize};
 
 use super::distribution::OwnershipKey;
@@ -64,6 +65,8 @@ pub struct Ledger {
     pub width: usize,
     /// Selects the shard of a state in the flat space.
     pub key: OwnershipKey,
+    /// For members that join or restart, and so lack a sample of their own.
+    pub codec: Option<CodecSummary>,
     /// The duration of the levels.
     pub elapsed_micros: u64,
 }
@@ -175,6 +178,7 @@ impl Ledger {
                 ..
             } = report.findings;
             self.weight_divisor = report.weight_divisor;
+            self.codec = report.codec;
             self.statistics.merge(&statistics);
             self.violation = fallback.select_value(violation);
             self.elapsed_micros += report.load.max_busy_micros;

@@ -4,7 +4,7 @@ use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 use std::ops::{AddAssign, SubAssign};
 
-use fleetcheck_flat::NewValues;
+use fleetcheck_flat::{CodecSummary, NewValues};
 use fleetcheck_liveness::LeastState;
 use serde::{Deserialize, Serialize};
 
@@ -233,6 +233,8 @@ pub struct LevelReport {
     pub earlier_rule_weights: Vec<Weight>,
     pub weight_divisor: u128,
     pub load: Load,
+    /// The greatest of the members' codecs.
+    pub codec: Option<CodecSummary>,
     pub stolen_chunk_count: u64,
 }
 
@@ -248,6 +250,7 @@ impl Merge for LevelReport {
         (self.earlier_rule_weights).append(&mut other.earlier_rule_weights);
         self.weight_divisor = self.weight_divisor.max(other.weight_divisor);
         self.load.merge(other.load);
+        self.codec = self.codec.take().max(other.codec);
         self.stolen_chunk_count += other.stolen_chunk_count;
     }
 }

@@ -13,7 +13,7 @@ mod preparation;
 use std::borrow::Cow;
 use std::ops::Range;
 
-use fleetcheck_flat::{KeyBits, NewValues};
+use fleetcheck_flat::{CodecSummary, KeyBits, NewValues};
 use fleetcheck_liveness::{LeastState, NodeSpace};
 use parking_lot::Mutex;
 
@@ -68,6 +68,11 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     /// level may exist meanwhile; packed and encoded forms stay valid. Unless a change `is_due`, it is made
     /// only to stay within `available_bytes`.
     fn update_encoding(&self, _available_bytes: u64, _level: u32, _is_due: bool) {}
+    fn summarize_codec(&self) -> Option<CodecSummary> {
+        None
+    }
+    /// May change to the codec of `summary`, under the conditions of [`Self::update_encoding`].
+    fn adopt_codec(&self, _summary: &CodecSummary) {}
     /// Returns the weight of one orbit in [`Findings`].
     fn get_weight_divisor(&self) -> u128;
 

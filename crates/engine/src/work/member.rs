@@ -243,6 +243,7 @@ impl<S: StateSpace> ShardExecutor<S> {
             input.search.ledger.entry_count,
         );
         report.weight_divisor = self.shards.space.get_weight_divisor();
+        report.codec = self.shards.space.summarize_codec();
         report.load = Load {
             stored_bytes: self.shards.storage.budget.lease.get_charged_bytes(),
             max_busy_micros: micros,
@@ -263,6 +264,7 @@ impl<S: StateSpace> ShardExecutor<S> {
     fn take_inventory(&mut self, input: RoundInput) -> RoundResult<InventoryReport> {
         let saved_shards = std::mem::take(&mut self.saved_shards);
         if !saved_shards.is_empty() {
+            self.adopt_codec(input);
             self.shards.key = input.search.ledger.key.clone();
             let ranges = saved_shards.iter().map(|saved| saved.range.clone());
             self.shards.owned = ranges
@@ -334,7 +336,18 @@ impl<S: StateSpace> ShardExecutor<S> {
                 }
                 states.spill_if_over_budget(&mut state.context)
             })
-        })
+        })?;
+        if is_new_map {
+            self.adopt_codec(input);
+        }
+        Ok(())
+    }
+
+    /// No shard may have an open level or an entry in its inbox.
+    fn adopt_codec(&self, input: RoundInput) {
+        if let Some(summary) = &input.search.ledger.codec {
+            self.shards.space.adopt_codec(summary);
+        }
     }
 }
 

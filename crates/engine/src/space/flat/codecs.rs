@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use fleetcheck_flat::{Codec, Rows, StateSample, TermTables, propose_codec};
+use fleetcheck_flat::{Codec, CodecSummary, Rows, StateSample, TermTables, propose_codec};
 use fleetcheck_model::{Field, memory_shares};
 use parking_lot::Mutex;
 
@@ -38,6 +38,8 @@ struct Chooser {
     /// The sizes of the dictionaries at the last choice.
     entry_counts: Vec<(Range<usize>, usize)>,
     used_bytes: u64,
+    /// The states on which the last adopted codec rests.
+    adopted_state_count: u64,
 }
 
 impl Codecs {
@@ -46,6 +48,7 @@ impl Codecs {
             sample: StateSample::new(word_count),
             entry_counts: Vec::new(),
             used_bytes: 0,
+            adopted_state_count: 0,
             next_state_count: FIRST_CHOICE_WORDS / word_count as f64,
         };
         let codecs = Self {
@@ -130,6 +133,7 @@ impl Codecs {
             next_state_count,
             entry_counts,
             used_bytes,
+            ..
         }) = &mut *chooser
         else {
             return;
@@ -155,6 +159,49 @@ impl Codecs {
                 tracing::debug!(state_count, previous = ?entry_counts, dictionaries = ?Vec::from_iter(codec.list_dictionaries()), "chose a codec");
                 self.set_version(next_index, codec);
             }
+        }
+    }
+
+    /// Returns `None` if no codec is chosen, or none has been yet.
+    pub fn summarize_codec(&self) -> Option<CodecSummary> {
+        let chooser = self.chooser.lock();
+        let chooser = chooser.as_ref().filter(|_| self.get_current_index() > 0)?;
+        let dictionaries = self.get_current().list_dictionaries();
+        Some(CodecSummary {
+            state_count: (chooser.sample.estimate_state_count() as u64)
+                .max(chooser.adopted_state_count),
+            dictionary_bounds: dictionaries
+                .map(|(bits, _)| (bits.start, bits.end))
+                .collect(),
+            used_bytes: Codec::sum_used_bytes([self.get_current()].into_iter()) as u64,
+        })
+    }
+
+    /// Changes to the codec of `summary` if that rests on far more states than this member has seen. A
+    /// small sample would overrate the cost of dictionaries, so the next choice waits for as many.
+    pub fn adopt_codec(&self, summary: &CodecSummary) {
+        let (state_count, next_index) = (summary.state_count as f64, self.get_current_index() + 1);
+        let Some(chooser) = &mut *self.chooser.lock() else {
+            return;
+        };
+        if state_count <= CHOICE_GROWTH_FACTOR * chooser.sample.estimate_state_count()
+            || next_index + 1 >= MAX_VERSION_COUNT
+        {
+            return;
+        }
+        chooser.adopted_state_count = summary.state_count;
+        chooser.next_state_count = chooser.next_state_count.max(state_count);
+        chooser.used_bytes = chooser.used_bytes.max(summary.used_bytes);
+        let ranges = Vec::from_iter(
+            summary
+                .dictionary_bounds
+                .iter()
+                .map(|&(start, end)| start..end),
+        );
+        let current = self.get_current();
+        if !(current.list_dictionaries().map(|(bits, _)| bits)).eq(ranges.iter().cloned()) {
+            tracing::debug!(?summary, "adopted a codec");
+            self.set_version(next_index, current.derive_codec(&ranges));
         }
     }
 

@@ -105,12 +105,26 @@ impl Engine {
         self.driver.lock().describe_coverage()
     }
 
-    /// Replaces `result` if the pool has stopped the run, which looks like an abort to a round.
-    fn check_memory<T>(&self, result: Result<T, EngineError>) -> Result<T, EngineError> {
-        match self.memory.describe_exhaustion() {
-            Some(reason) => Err(EngineError::Exhausted(reason)),
-            None => result,
+    /// Replaces `result` if the pool has stopped the run, which looks like an abort to a round. Logs
+    /// any exhaustion.
+    fn check_resources<T>(&self, result: Result<T, EngineError>) -> Result<T, EngineError> {
+        let result = (self.memory.describe_exhaustion())
+            .map_or(result, |reason| Err(EngineError::Exhausted(reason)));
+        if let Err(EngineError::Exhausted(reason)) = &result {
+            let Progress {
+                memory_bytes,
+                disk_bytes,
+                ..
+            } = self.get_progress();
+            let charged_bytes = self.memory.get_charged_bytes();
+            tracing::warn!(
+                memory_bytes,
+                charged_bytes,
+                disk_bytes,
+                "the search has exhausted a resource: {reason}"
+            );
         }
+        result
     }
 
     /// Takes a chunk of the current round, for this member's own `run_chunk`.
@@ -168,7 +182,7 @@ impl Participant for Engine {
         };
         let result = driver.run_round(outbox, &batches);
         self.chunks.mark_complete();
-        self.check_memory(result)
+        self.check_resources(result)
     }
 
     fn deliver_batch(&self, round: u64, batch: Vec<u8>) -> Result<(), EngineError> {
@@ -185,7 +199,7 @@ impl Participant for Engine {
         if batches.is_empty() {
             return Ok(driver.write_segments());
         }
-        self.check_memory(driver.insert_early_batches(&batches).map(|()| true))
+        self.check_resources(driver.insert_early_batches(&batches).map(|()| true))
     }
 
     fn is_stealing_enabled(&self) -> bool {
@@ -197,7 +211,7 @@ impl Participant for Engine {
     }
 
     fn run_chunk(&self, chunk: &[u8], outbox: &dyn Outbox) -> Result<(), EngineError> {
-        self.check_memory(self.driver.lock().run_chunk(chunk, outbox))
+        self.check_resources(self.driver.lock().run_chunk(chunk, outbox))
     }
 
     fn take_report(&self) -> Vec<u8> {
@@ -214,12 +228,11 @@ impl Participant for Engine {
 
     fn advance_round(&self, merged_report: &[u8]) -> Result<Advance, EngineError> {
         let driver = &mut *self.driver.lock();
-        let advance = self.check_memory(driver.advance_round(decode_report(merged_report)?))?;
+        let advance = self.check_resources(driver.advance_round(decode_report(merged_report)?))?;
         self.chunks.open_round(driver.round);
         let is_stealing = matches!(driver.search.step, Step::Level(step) if step.is_stealing);
         self.is_stealing.store(is_stealing, Relaxed);
-        self.batches.spill_if_over_budget()?;
-        Ok(advance)
+        self.check_resources(self.batches.spill_if_over_budget().map(|()| advance))
     }
 
     fn get_progress(&self) -> Progress {

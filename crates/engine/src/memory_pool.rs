@@ -392,7 +392,13 @@ impl MemoryLease {
     fn stop_run(&self, limit: u64) {
         if self.exhaustion.set((Instant::now(), limit)).is_ok() {
             let charged_bytes = self.get_charged_bytes();
-            tracing::debug!(limit, charged_bytes, "stopping a run that is out of memory");
+            let resident_bytes = measure_anonymous_bytes();
+            tracing::warn!(
+                limit,
+                resident_bytes,
+                charged_bytes,
+                "stopping a run that is out of memory"
+            );
             self.job_stop.store(true, Relaxed);
             (self.search_stop.lock().upgrade()).inspect(|signal| signal.set_exhausted());
         }

@@ -80,11 +80,17 @@ impl RunDirectory {
             0
         };
         if used_bytes + slack > self.limit {
-            let message = format!("the disk limit is {} bytes (--disk-limit)", self.limit);
+            let message = format!(
+                "the files need {used_bytes} bytes, and the disk limit is {} bytes (--disk-limit)",
+                self.limit
+            );
             return Err(io::Error::new(io::ErrorKind::StorageFull, message));
         }
         if free_bytes < RESERVED_BYTES + growth + slack {
-            return Err(io::ErrorKind::StorageFull.into());
+            let message = format!(
+                "the files need {used_bytes} bytes, and only {free_bytes} more are free, of which {RESERVED_BYTES} are reserved"
+            );
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
         }
         *file_sizes.entry(path.into()).or_default() += growth;
         self.used_bytes.store(used_bytes, Relaxed);

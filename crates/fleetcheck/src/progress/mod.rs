@@ -10,7 +10,7 @@ use fleetcheck_cluster::NodeId;
 use fleetcheck_cluster::log::Run;
 use fleetcheck_engine::{Execution, Progress, Space, WalkProgress};
 use fleetcheck_job::{Doubt, escape_controls};
-use fleetcheck_protocol::status::{LiveStatus, WorkerState};
+use fleetcheck_protocol::status::{LiveStatus, WorkerMetrics, WorkerState};
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 
 pub use self::history::{ProgressHistory, Sample};
@@ -76,8 +76,8 @@ impl ProgressDisplay {
         }
     }
 
-    /// Shows `progress`, unless the previous update is recent. `progress.memory_bytes` is the
-    /// total of all nodes.
+    /// Shows `progress`, unless the previous update is recent. Its memory and disk are the
+    /// totals of all nodes.
     pub fn update(&mut self, progress: &Progress, cluster: Option<&ClusterProgress>) {
         let elapsed = self.start_time.elapsed();
         self.history.record_progress(progress, elapsed);
@@ -148,7 +148,7 @@ pub fn list_unsettled_doubts(progress: &Progress) -> impl Iterator<Item = String
     })
 }
 
-/// Returns the progress of `run`, with the memory of all workers, and the health of the cluster.
+/// Returns the progress of `run`, with the memory and disk of all workers, and the health of the cluster.
 pub fn summarize_run(run: &Run, live: &LiveStatus) -> (Progress, ClusterProgress) {
     let active = live
         .run
@@ -167,18 +167,29 @@ pub fn summarize_run(run: &Run, live: &LiveStatus) -> (Progress, ClusterProgress
             ClusterProgress::default(),
         );
     };
-    let workers = (live.workers.iter())
-        .filter(|worker| worker.state == WorkerState::Active)
-        .map(|worker| (worker.node, worker.metrics.memory_bytes));
-    let progress = Progress {
-        memory_bytes: workers.clone().map(|(_, memory_bytes)| memory_bytes).sum(),
-        ..active.progress.clone()
-    };
+    let workers = (live.workers.iter()).filter(|worker| worker.state == WorkerState::Active);
+    let progress = add_worker_usage(
+        &active.progress,
+        workers.clone().map(|worker| &worker.metrics),
+    );
+    let memory_usages = workers.map(|worker| (worker.node, worker.metrics.memory_bytes));
     let cluster = ClusterProgress {
-        fullest_node: workers.max_by_key(|&(_, memory_bytes)| memory_bytes),
+        fullest_node: memory_usages.max_by_key(|&(_, memory_bytes)| memory_bytes),
         lost_node_count: active.eviction_count,
     };
     (progress, cluster)
+}
+
+/// Returns `progress` with the memory and disk of all `workers`, instead of those of one.
+fn add_worker_usage<'a>(
+    progress: &Progress,
+    workers: impl Iterator<Item = &'a WorkerMetrics> + Clone,
+) -> Progress {
+    Progress {
+        memory_bytes: workers.clone().map(|metrics| metrics.memory_bytes).sum(),
+        disk_bytes: workers.map(|metrics| metrics.disk_bytes).sum(),
+        ..progress.clone()
+    }
 }
 
 /// Formats `seconds` in the largest unit of which it has at least two.
@@ -314,6 +325,23 @@ fn format_progress(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn memory_and_disk_are_the_totals_of_all_workers() {
+        let workers = [1, 2].map(|factor| WorkerMetrics {
+            memory_bytes: 10 * factor,
+            disk_bytes: 100 * factor,
+            ..WorkerMetrics::default()
+        });
+        let progress = add_worker_usage(
+            &Progress {
+                disk_bytes: 100,
+                ..Progress::default()
+            },
+            workers.iter(),
+        );
+        assert_eq!((progress.memory_bytes, progress.disk_bytes), (30, 300));
+    }
 
     #[test]
     fn an_audit_shows_its_percentage() {

@@ -87,8 +87,7 @@ fn count_sequential_levels(model: &dyn Model) -> Vec<u128> {
     counts
 }
 
-#[test]
-fn a_view_keeps_the_first_state_of_each_key_at_any_depth_on_any_members() {
+fn create_viewed_problem() -> Problem {
     // `path` is outside the view, and decides the successors. Every few levels are ranked.
     let text = "
         var x: 0 .. 70; y: 0 .. 199; path: 0 .. 1000000000000000000;
@@ -101,12 +100,40 @@ fn a_view_keeps_the_first_state_of_each_key_at_any_depth_on_any_members() {
         key_word_count: Some(1),
         ..problem.model.get_description().clone()
     };
-    let mut problem = Problem {
+    Problem {
         model: Arc::new(ViewedModel(problem.model.clone(), description)),
         deadlock: DeadlockMode::Off,
         order: SearchOrder::Levels,
         ..problem
-    };
+    }
+}
+
+#[test]
+fn a_level_that_exceeds_the_memory_is_ranked_in_slices() {
+    let mut problem = create_viewed_problem();
+    let expected = search_alone(&problem);
+    let mut unsliced = Cluster::new(&problem, 2);
+    unsliced.expect_result(&expected);
+    problem.hooks.spill_threshold = Some(2 << 10);
+    Cluster::new(&problem, 1).expect_result(&expected);
+    let mut sliced = Cluster::new(&problem, 2);
+    sliced.expect_result(&expected);
+    assert!(
+        sliced.phases.len() > unsliced.phases.len() + 20,
+        "no level has several slices"
+    );
+    for round_count in [6, 9, 12, 15] {
+        problem.tuning.stealing = Some(round_count % 2 == 0);
+        let mut cluster = Cluster::new(&problem, 3);
+        cluster.run_until(|cluster| cluster.count_rounds("exploring") >= round_count);
+        cluster.remove_member(1);
+        cluster.expect_result(&expected);
+    }
+}
+
+#[test]
+fn a_view_keeps_the_first_state_of_each_key_at_any_depth_on_any_members() {
+    let mut problem = create_viewed_problem();
     let expected = search_alone(&problem);
     let level_counts = count_sequential_levels(&*problem.model);
     assert_eq!(level_counts.len(), 71);

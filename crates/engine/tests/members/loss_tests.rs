@@ -139,6 +139,23 @@ fn added_and_returning_members_take_load() {
 }
 
 #[test]
+fn a_replacement_takes_the_whole_lost_range_only_if_the_survivors_are_short_of_space() {
+    for (spill_threshold, expected_counts) in [(None, 128..512), (Some(0), 768..1280)] {
+        let mut problem = create_counters("", Tuning::default());
+        problem.hooks.spill_threshold = spill_threshold;
+        let mut cluster = Cluster::new(&problem, 4);
+        cluster.run_levels(10);
+        cluster.remove_member(1);
+        cluster.add_member(|_| {});
+        let state_count = cluster.expect_result(&search_alone(&problem)).member_states[3];
+        assert!(
+            expected_counts.contains(&state_count),
+            "{state_count} states"
+        );
+    }
+}
+
+#[test]
 fn a_member_that_has_handed_over_leaves_without_a_rebuild() {
     for (full_width, widening_threshold) in [(true, None), (false, Some(u64::MAX))] {
         let tuning = Tuning {

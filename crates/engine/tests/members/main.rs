@@ -3,11 +3,13 @@
 //! The simulator of `fleetcheck-protocol` draws faults at random. These tests visit every round
 //! and every kind of file, and check how much work a recovery repeats.
 
+mod audit_tests;
 mod deep_tests;
 mod disk_tests;
 mod distribution_tests;
 mod flat_tests;
 mod loss_tests;
+mod memory_tests;
 mod placement_tests;
 mod plan_tests;
 mod sampling_tests;

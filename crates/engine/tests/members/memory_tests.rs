@@ -1,0 +1,112 @@
+//! Shards and levels that exceed the memory.
+
+use std::fs;
+
+use fleetcheck_engine::{Hook, Problem, Space, Tuning};
+use fleetcheck_testkit::members::models::{FAILING_LIVENESS, create_counters, create_problem};
+use fleetcheck_testkit::members::{Cluster, search_alone};
+
+use crate::disk_tests::{DAMAGES, damage_files, resume_search, save_levels};
+use crate::loss_tests::lose_members_in_every_round;
+
+/// 2^18 states of 7 words, of which each depends on one counter.
+const WIDE_COUNTERS: &str = "
+    var cells: array [0 .. 5] of record counter: 0 .. 7; values: array [0 .. 2] of 0 .. 1000000; end;
+    startstate clear cells; end;
+    ruleset i: 0 .. 5 do rule cells[i].counter < 7 ==>
+      cells[i].counter := cells[i].counter + 1;
+      for j: 0 .. 2 do cells[i].values[j] := cells[i].counter * 123457 + j; end;
+    end; end;";
+
+/// Puts 15 of 16 states into one shard, which is never split.
+fn skew_shards(mut problem: Problem) -> Problem {
+    problem.hooks.enabled.push(Hook::SkewedHash);
+    problem.tuning = Tuning {
+        space: Some(Space::Flat),
+        rebalance_threshold: Some(u64::MAX),
+        ignore_speeds: true,
+        ..Tuning::default()
+    };
+    problem
+}
+
+fn count_partition_files(cluster: &Cluster) -> usize {
+    let members = 0..cluster.members.len();
+    members
+        .map(|member| cluster.list_files(member, ".table-").len())
+        .sum()
+}
+
+#[test]
+fn a_shard_larger_than_the_memory_limit_is_searched_within_it() {
+    let problem = skew_shards(create_problem(WIDE_COUNTERS, Tuning::default()));
+    let mut cluster = Cluster::new(&problem, 0);
+    (0..2).for_each(|_| cluster.add_member(|resources| resources.memory_limit = 4 << 20));
+    cluster.expect_result(&search_alone(&problem));
+    assert!(count_partition_files(&cluster) > 1);
+}
+
+fn create_partitioned_problem() -> Problem {
+    let mut problem = skew_shards(create_counters(FAILING_LIVENESS, Tuning::default()));
+    problem.hooks.spill_threshold = Some(32 << 10);
+    problem.hooks.enabled.push(Hook::RandomCodecs);
+    problem
+}
+
+#[test]
+fn a_loss_in_any_round_keeps_the_result_of_partitioned_shards() {
+    let mut problem = create_partitioned_problem();
+    lose_members_in_every_round(&problem);
+    problem.tuning.rebalance_threshold = Some(200);
+    assert!(lose_members_in_every_round(&problem).contains("rebalancing"));
+}
+
+#[test]
+fn a_partitioned_shard_is_restored_from_its_checkpoint() {
+    let problem = create_partitioned_problem();
+    let mut cluster = save_levels(&problem, 12);
+    assert!(count_partition_files(&cluster) > 1);
+    assert_eq!(resume_search(&mut cluster, &problem), 1);
+}
+
+#[test]
+fn damaged_partitions_are_recomputed() {
+    let problem = create_partitioned_problem();
+    for damage in &DAMAGES[..3] {
+        let mut cluster = Cluster::new(&problem, 2);
+        cluster.run_levels(10);
+        damage_files(&cluster, ".table-", *damage);
+        cluster.expect_result(&search_alone(&problem));
+        assert!(cluster.count_rounds("rebuilding") > 0);
+    }
+}
+
+#[test]
+fn a_joining_member_stores_states_as_compactly_as_its_peer() {
+    let mut problem = create_problem(WIDE_COUNTERS, Tuning::default());
+    problem.tuning = Tuning {
+        space: Some(Space::Flat),
+        rebalance_threshold: Some(10_000),
+        stealing: Some(false),
+        ignore_speeds: true,
+        ..Tuning::default()
+    };
+    problem.hooks.spill_threshold = Some(256 << 10);
+    let mut cluster = Cluster::new(&problem, 2);
+    cluster.run_levels(26);
+    cluster.add_member(|_| {});
+    cluster.run_until(|cluster| cluster.get_phase() == "rebalancing");
+    cluster.run_until(|cluster| cluster.get_phase() != "rebalancing");
+    let [peer_bytes, joiner_bytes] = [0, 2].map(|member| {
+        let paths = cluster.list_files(member, ".table");
+        paths
+            .iter()
+            .map(|path| fs::metadata(path).unwrap().len())
+            .sum::<u64>()
+    });
+    assert!(
+        (1..2 * peer_bytes).contains(&joiner_bytes),
+        "{joiner_bytes} and {peer_bytes} bytes"
+    );
+    cluster.expect_result(&search_alone(&problem));
+}

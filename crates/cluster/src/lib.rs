@@ -12,9 +12,11 @@ pub mod node;
 mod raft;
 mod scheduler;
 mod server;
+mod session_messages;
 mod store;
 pub mod text;
 pub mod token;
+pub mod token_worker;
 mod wire;
 mod worker;
 

@@ -22,13 +22,13 @@ use crate::NodeId;
 use crate::config::{ClusterConfig, Role};
 use crate::net::{Acceptor, BuildCheck, Network, PeerKind, Principal, Service};
 use crate::raft::{Disk, LogMember, OutdatedLog, rename_outdated_log, report_loading};
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Scheduler, can_lose_every_worker};
 use crate::server::Server;
 use crate::store::{ForeignLog, Store};
 use crate::worker::{WorkerContext, WorkerHandle};
 
 const LOG_FILE_NAME: &str = "log.redb";
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Connections wait for a log that opens within this time.
 const LOADING_REPORT_DELAY: Duration = Duration::from_millis(300);
@@ -80,16 +80,8 @@ pub struct ClusterNode {
 
 impl ClusterNode {
     pub fn start(options: NodeOptions) -> Result<Self> {
-        raise_file_limit();
         let memory_pool = MemoryPool::new(options.memory_limit);
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads((options.thread_count / 4).clamp(1, 4))
-            .on_thread_park({
-                let memory_pool = memory_pool.clone();
-                move || memory_pool.release_thread_memory()
-            })
-            .enable_all()
-            .build()?;
+        let runtime = create_runtime(options.thread_count, memory_pool.clone())?;
         let log_path = options.data_directory.join(LOG_FILE_NAME);
         let mut tasks = JoinSet::new();
         let member =
@@ -119,12 +111,6 @@ impl ClusterNode {
             runtime.shutdown_background();
             return error;
         }
-        if let Some(OutdatedLog::WorkerState) = error.downcast_ref() {
-            tracing::warn!("{error}; restarting");
-            runtime.shutdown_background();
-            return anyhow::Error::new(restart_process())
-                .context(format!("{error}, and cannot restart"));
-        }
         let runs = runtime.block_on(member.read_store(Store::list_checksums));
         runtime.shutdown_background();
         let run_count = runs.ok().map(|runs| runs.len());
@@ -133,7 +119,20 @@ impl ClusterNode {
     }
 }
 
-async fn wait_for_panic(tasks: &mut JoinSet<()>) -> JoinError {
+/// Returns the runtime of a process that searches with `thread_count` threads.
+pub(crate) fn create_runtime(
+    thread_count: usize,
+    memory_pool: Arc<MemoryPool>,
+) -> io::Result<Runtime> {
+    raise_file_limit();
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads((thread_count / 4).clamp(1, 4))
+        .on_thread_park(move || memory_pool.release_thread_memory())
+        .enable_all()
+        .build()
+}
+
+pub(crate) async fn wait_for_panic(tasks: &mut JoinSet<()>) -> JoinError {
     while let Some(result) = tasks.join_next().await {
         if let Err(error) = result {
             return error;
@@ -191,6 +190,11 @@ async fn start_services(
         never = answer_while_loading(&listener, &acceptor, &removed_nodes), if has_log => match never {},
     };
     let cluster_id = config.cluster_id.clone();
+    let may_search = node.role == Role::Worker
+        || can_lose_every_worker(
+            config.count_nodes(Role::Worker),
+            config.count_nodes(Role::Coordinator),
+        );
     let (disk, builds) = (Disk::start(store)?, network.builds.clone());
     let member = LogMember::load(node_id, config, disk, Arc::new(network.clone()), builds)
         .await
@@ -205,7 +209,6 @@ async fn start_services(
 
     let context = WorkerContext {
         node_id,
-        is_coordinator: node.role == Role::Coordinator,
         address: node.address,
         cluster_id,
         segment_directory: options.data_directory.join("segments"),
@@ -213,7 +216,10 @@ async fn start_services(
         memory_limit: options.memory_limit,
         memory_pool,
         network,
-        log: member.clone(),
+        leaders: match may_search {
+            true => member.watch_leader(),
+            false => tokio::sync::watch::channel(None).1,
+        },
     };
     let services = Services {
         acceptor,
@@ -249,7 +255,7 @@ async fn answer_while_loading(
     }
 }
 
-async fn accept_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+pub(crate) async fn accept_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok(connection) => return connection,
@@ -287,7 +293,12 @@ impl Services {
                 let log_service = self.server.member.service.clone();
                 log_service.serve_connection(stream).await?
             }
-            Service::Scheduler => self.server.scheduler.serve_session(stream),
+            Service::Scheduler => {
+                self.server
+                    .scheduler
+                    .serve_connection(stream, peer_kind)
+                    .await?
+            }
             Service::Exchange => self.worker.serve_exchange(stream),
         }
         Ok(())

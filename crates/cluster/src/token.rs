@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::config::{ClusterConfig, Role, validate_address, write_file_atomically};
+use crate::config::{ClusterConfig, validate_address, write_file_atomically};
 use crate::net::{Acceptor, BuildCheck, Credential, Network, TokenId, issue_token_credential};
 
 const FORMAT_VERSION: u32 = 1;
@@ -17,7 +17,7 @@ pub struct Token {
     version: u32,
     pub id: TokenId,
     pub cluster_id: String,
-    /// Of all members, coordinators first.
+    /// Of all members.
     pub addresses: Vec<String>,
     /// The certificate of the cluster's authority, in PEM format.
     authority: String,
@@ -30,13 +30,11 @@ impl Token {
     pub fn issue(config: &ClusterConfig) -> Result<Self> {
         let (authority, credential) = issue_token_credential(config.get_directory())?;
         let id = Credential::from_pem(&authority, &credential)?.find_token_id();
-        let mut nodes = config.nodes.clone();
-        nodes.sort_by_key(|node| node.role != Role::Coordinator);
         Ok(Self {
             version: FORMAT_VERSION,
             id: id.context("the new certificate names no token")?,
             cluster_id: config.cluster_id.clone(),
-            addresses: nodes.into_iter().map(|node| node.address).collect(),
+            addresses: config.nodes.iter().map(|it| it.address.clone()).collect(),
             authority,
             credential,
         })

@@ -21,7 +21,7 @@ pub use scheduler::{LogProposal, RunRecord, Scheduler, SchedulerOutput};
 pub use timeouts::{StallFreeClock, Timeouts};
 pub use worker::{Backend, BatchRefusal, Search, Task, TaskResult, WorkerMachine, WorkerOutput};
 
-/// Identifies a node across restarts.
+/// The index of a node of the cluster file, or the random id of one process of a token worker.
 pub type NodeId = u64;
 /// Identifies a run. Never reused within a cluster.
 pub type RunId = u64;

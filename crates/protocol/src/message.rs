@@ -29,6 +29,8 @@ pub struct Peer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunEpoch {
     pub run: RunId,
+    /// [`RunRecord::checksum`](crate::RunRecord::checksum). A log that was rolled back repeats ids and epochs.
+    pub checksum: u32,
     pub epoch: Epoch,
 }
 
@@ -106,6 +108,8 @@ pub enum WorkerMessage {
     FreeDiskSpace(u64),
     /// Stands for a part of a large message, behind which the heartbeats wait.
     Keepalive,
+    /// The process is about to exit. The leader closes the session once no run gains from it.
+    Leaving,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,7 +118,9 @@ pub struct Hello {
     pub thread_count: usize,
     pub memory_limit: u64,
     /// The runs of which the worker has a search or files, and the epoch if it is a member.
-    pub runs: BTreeMap<RunId, Option<Epoch>>,
+    pub runs: BTreeMap<RunId, Option<RunEpoch>>,
+    /// The id of the token of a token worker. The leader's driver sets it from the credential.
+    pub token: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -243,6 +249,8 @@ impl Directive {
 pub struct Assignment {
     /// Opaque; passed to [`Backend::prepare_search`](crate::Backend::prepare_search).
     pub spec: Arc<[u8]>,
+    /// See [`RunEpoch::checksum`].
+    pub checksum: u32,
     pub ledger: Arc<[LedgerEntry]>,
     pub grid: Grid,
     pub member: u32,

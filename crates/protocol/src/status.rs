@@ -15,7 +15,7 @@ pub struct LiveStatus {
     pub runs: Vec<RunStatus>,
     /// The runs that wait for a worker, in the order in which they would start now.
     pub queue: Vec<RunId>,
-    /// Every worker that has connected to this leader, by node id.
+    /// The nodes that have connected to this leader as workers, and the connected token workers, by id.
     pub workers: Vec<WorkerStatus>,
     /// The most recent events, oldest first.
     pub events: Vec<Event>,
@@ -75,6 +75,8 @@ pub(crate) fn append_level_timing(levels: &mut Vec<LevelTiming>, timing: LevelTi
 pub struct WorkerStatus {
     pub node: NodeId,
     pub address: String,
+    /// The id of its token, if it is a token worker.
+    pub token: Option<String>,
     pub state: WorkerState,
     /// The runs of which it is a member. `metrics` belong to the first.
     pub runs: Vec<RunId>,
@@ -93,6 +95,8 @@ pub enum WorkerState {
     Active,
     /// Connected, but excluded until its backoff expires.
     Quarantined,
+    /// It hands its shards over, and then exits.
+    Leaving,
     Disconnected,
 }
 
@@ -161,6 +165,31 @@ pub enum EventKind {
     WorkersAwaited {
         reason: String,
     },
+    /// The run has lacked the resource that `shortage` names, and gets another attempt.
+    RunRepeated {
+        shortage: String,
+        cause: RetryCause,
+    },
+    /// The run starts again with the adjustments that its last result asked for.
+    RunRestarted,
+    /// Token workers vanish so often that the run is limited to this many workers.
+    WidthLimited {
+        max_width: usize,
+    },
+}
+
+/// Why another attempt of an exhausted run may succeed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RetryCause {
+    LostWorker,
+    SharedWorker,
+    UnusedWorkers,
+    FallbackWorker,
+    FullDisk,
+    BusyLeader,
+    SmallWorker,
+    MoreCapacity,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,6 +200,10 @@ pub enum EvictionCause {
     /// The worker reaches the leader, but not some of its neighbors.
     LinkFailure,
     Straggler,
+    /// The worker exits, and cannot hand its shards over.
+    Shutdown,
+    /// See [`EventKind::WidthLimited`].
+    WidthLimit,
 }
 
 impl LiveStatus {
@@ -181,6 +214,10 @@ impl LiveStatus {
         let has_levels = (status.progress.ledger_tail.as_ref())
             .is_some_and(|tail| !tail.unpaged_levels.is_empty() || !tail.update.levels.is_empty());
         Some(&status.progress).filter(|it| it.state_count > 0 || it.walks.is_some() || has_levels)
+    }
+
+    pub fn iterate_token_workers(&self) -> impl Iterator<Item = &WorkerStatus> {
+        self.workers.iter().filter(|worker| worker.token.is_some())
     }
 
     /// Removes the ledger entries, which only a result needs.
@@ -238,12 +275,15 @@ impl std::fmt::Display for EventKind {
             Self::WorkerEvicted { node, cause } => write!(f, "worker {node} evicted: {cause}"),
             Self::Recovered { duration } => write!(f, "recovered in {duration:.1?}"),
             Self::RunSuspended => f.write_str("returned to the queue, to wait for more workers"),
-            Self::WorkersAwaited { reason } => {
-                write!(
-                    f,
-                    "waits until the missing workers return or are removed: {reason}"
-                )
+            Self::WorkersAwaited { reason } => write!(f, "waits for missing workers: {reason}"),
+            Self::RunRepeated { shortage, cause } => {
+                write!(f, "is repeated, because {cause}: {shortage}")
             }
+            Self::RunRestarted => f.write_str("restarts with the adjustments of its last result"),
+            Self::WidthLimited { max_width } => write!(
+                f,
+                "limited to {max_width} workers, because token workers vanish too often"
+            ),
             Self::RunEnded => f.write_str("run ended"),
         }
     }
@@ -256,6 +296,23 @@ impl std::fmt::Display for EvictionCause {
             Self::HeartbeatTimeout => "heartbeat timeout",
             Self::LinkFailure => "link to another worker failed",
             Self::Straggler => "too slow",
+            Self::Shutdown => "shut down",
+            Self::WidthLimit => "the run is too wide",
+        })
+    }
+}
+
+impl std::fmt::Display for RetryCause {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::LostWorker => "it lost a worker or its leader",
+            Self::SharedWorker => "another run used one of its workers",
+            Self::UnusedWorkers => "it did not have every worker from its start",
+            Self::FallbackWorker => "it can avoid the coordinators",
+            Self::FullDisk => "it can avoid the workers with little free disk space",
+            Self::BusyLeader => "it can avoid the leader",
+            Self::SmallWorker => "it can avoid the workers with less memory",
+            Self::MoreCapacity => "the workers now have more memory or disk space",
         })
     }
 }

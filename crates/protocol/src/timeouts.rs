@@ -9,6 +9,8 @@ pub struct Timeouts {
     pub heartbeat_interval: Duration,
     /// Silence after which either side closes a session with the leader.
     pub session: Duration,
+    /// Silence after which a worker may have failed together with one whose session has timed out.
+    pub overdue: Duration,
     /// Silence after which a member reports a link. Longer than `session`, so that the leader
     /// evicts a paused node before its neighbors report it.
     pub link: Duration,
@@ -27,6 +29,8 @@ impl Timeouts {
         Self {
             heartbeat_interval,
             session,
+            overdue: (session - 2 * heartbeat_interval)
+                .max(heartbeat_interval + Duration::from_secs(1)),
             link: session + heartbeat_interval + Duration::from_secs(1),
             ledger_interval: 4 * heartbeat_interval,
             debounce: Duration::from_millis(40) + Duration::from_micros(250) * worker_count,

@@ -11,6 +11,7 @@ use fleetcheck_protocol::status::WorkerMetrics;
 use fleetcheck_protocol::{LogProposal, NodeId, RunId, RunRecord, Scheduler, SchedulerOutput};
 
 const COORDINATOR: NodeId = 100;
+const FIRST_TOKEN_WORKER: NodeId = 1000;
 
 struct Harness {
     scheduler: Scheduler,
@@ -19,6 +20,10 @@ struct Harness {
     /// The last epoch of each run, with the members that have not been released.
     epochs: BTreeMap<RunId, (u64, BTreeSet<NodeId>)>,
     ended_runs: BTreeSet<RunId>,
+    /// What each `Hello` reports.
+    held_runs: BTreeMap<RunId, Option<RunEpoch>>,
+    /// What each heartbeat reports for run 1, unless it is 0.
+    disk_bytes: u64,
 }
 
 fn create_id(node: NodeId) -> WorkerId {
@@ -32,6 +37,7 @@ fn create_record(run: RunId) -> RunRecord {
     RunRecord {
         run,
         is_full_width: true,
+        disk_limit: Some(800),
         ..RunRecord::default()
     }
 }
@@ -46,6 +52,8 @@ impl Harness {
             connected: BTreeSet::new(),
             epochs: BTreeMap::new(),
             ended_runs: BTreeSet::new(),
+            held_runs: BTreeMap::new(),
+            disk_bytes: 0,
         };
         harness.set_worker_count(worker_count);
         (0..connected_count).for_each(|node| harness.connect_node(node));
@@ -84,7 +92,8 @@ impl Harness {
             },
             thread_count: 1,
             memory_limit,
-            runs: BTreeMap::new(),
+            runs: self.held_runs.clone(),
+            token: (node >= FIRST_TOKEN_WORKER).then(|| "token".to_owned()),
         };
         self.connected.insert(node);
         self.send_message(node, WorkerMessage::Hello(hello));
@@ -95,11 +104,23 @@ impl Harness {
         for _ in 0..10 * seconds {
             self.now += Duration::from_millis(100);
             for node in self.connected.clone() {
+                let sample = (self.disk_bytes > 0).then(|| RunMetrics {
+                    run_epoch: RunEpoch {
+                        run: 1,
+                        checksum: 0,
+                        epoch: self.epochs[&1].0,
+                    },
+                    metrics: WorkerMetrics {
+                        disk_bytes: self.disk_bytes,
+                        ..WorkerMetrics::default()
+                    },
+                    waits: Vec::new(),
+                });
                 let heartbeat = Heartbeat {
                     sent_at: self.now,
                     cpu_time: self.now,
                     round_trip_time: Duration::ZERO,
-                    runs: Vec::new(),
+                    runs: sample.into_iter().collect(),
                 };
                 self.send_message(node, WorkerMessage::Heartbeat(heartbeat.into()));
             }
@@ -150,6 +171,7 @@ impl Harness {
     fn end_epoch(&mut self, run: RunId, node: NodeId, outcome: Outcome) {
         let run_epoch = RunEpoch {
             run,
+            checksum: 0,
             epoch: self.epochs[&run].0,
         };
         self.send_message(node, WorkerMessage::RunEnded { run_epoch, outcome });
@@ -245,8 +267,7 @@ fn a_run_gets_the_excluded_workers_again_if_another_has_returned() {
     harness.assert_members(1, &[1, 2]);
     (0..2).for_each(|_| harness.exhaust_member(1, 1));
     harness.assert_members(1, &[0, 1, 2]);
-    harness.exhaust_member(1, 1);
-    harness.assert_members(1, &[1, 2]);
+    // The larger workers alone have failed already.
     harness.exhaust_member(1, 1);
     assert!(harness.ended_runs.contains(&1));
 }
@@ -404,7 +425,11 @@ fn a_run_ends_only_after_an_attempt_without_any_other_run() {
 fn a_worker_does_not_show_the_states_of_a_run_that_it_has_left() {
     let mut harness = Harness::new(1, 1, 1);
     let runs = [(0, 900), (1, 7)].map(|(run, owned_state_count)| RunMetrics {
-        run_epoch: RunEpoch { run, epoch: 1 },
+        run_epoch: RunEpoch {
+            run,
+            checksum: 0,
+            epoch: 1,
+        },
         metrics: WorkerMetrics {
             owned_state_count,
             ..WorkerMetrics::default()
@@ -455,8 +480,7 @@ fn a_run_that_exhausts_the_leader_is_repeated_on_the_other_workers() {
 }
 
 #[test]
-#[should_panic(expected = "the run has ended")]
-fn known_issue_a_run_is_repeated_on_a_leader_that_is_the_only_large_worker() {
+fn a_run_is_repeated_on_a_leader_that_is_the_only_large_worker() {
     let mut harness = Harness::with_memory_limits(3, &[1000, 60, 60]);
     harness.scheduler.set_leader_node(0);
     harness.exhaust_member(1, 0);
@@ -466,8 +490,7 @@ fn known_issue_a_run_is_repeated_on_a_leader_that_is_the_only_large_worker() {
 }
 
 #[test]
-#[should_panic(expected = "the run still waits")]
-fn known_issue_a_waiting_run_is_repeated_once_disk_space_is_freed() {
+fn a_waiting_run_is_repeated_once_disk_space_is_freed() {
     let mut harness = Harness::with_memory_limits(2, &[128]);
     harness.exhaust_member(1, 0);
     harness.assert_members(1, &[]);
@@ -490,7 +513,14 @@ fn repeated_runs_beside_a_long_run_do_not_preempt_each_other() {
     harness.advance_seconds(1);
     for run in [2, 3] {
         let (epoch, members) = harness.epochs[&run].clone();
-        let (run_epoch, outcome) = (RunEpoch { run, epoch }, Outcome::Exhausted(String::new()));
+        let (run_epoch, outcome) = (
+            RunEpoch {
+                run,
+                checksum: 0,
+                epoch,
+            },
+            Outcome::Exhausted(String::new()),
+        );
         harness.send_message(
             *members.first().unwrap(),
             WorkerMessage::RunEnded { run_epoch, outcome },
@@ -507,4 +537,125 @@ fn repeated_runs_beside_a_long_run_do_not_preempt_each_other() {
         seconds_by_epoch.values().any(|&seconds| seconds > 40),
         "{seconds_by_epoch:?}"
     );
+}
+
+#[test]
+fn an_exhausted_run_waits_a_minute_for_the_replacement_of_a_token_worker() {
+    for (delay_seconds, is_repeated) in [(30, true), (70, false)] {
+        let mut harness = Harness::new(1, 1, 0);
+        harness.connect_node(FIRST_TOKEN_WORKER);
+        (harness.scheduler).handle_session_closed(harness.now, create_id(FIRST_TOKEN_WORKER));
+        (harness.scheduler).handle_log_change(harness.now, vec![create_record(1)], &[]);
+        harness.advance_seconds(1);
+        harness.exhaust_member(1, 0);
+        harness.advance_seconds(delay_seconds - 10);
+        harness.connect_node(FIRST_TOKEN_WORKER + 1);
+        harness.advance_seconds(10);
+        match is_repeated {
+            true => harness.assert_members(1, &[0, FIRST_TOKEN_WORKER + 1]),
+            false => assert!(harness.ended_runs.contains(&1)),
+        }
+    }
+}
+
+#[test]
+fn a_coordinator_searches_once_the_token_workers_have_vanished() {
+    let mut harness = Harness::new(0, 0, 1);
+    harness.connect_node(FIRST_TOKEN_WORKER);
+    harness.advance_seconds(100);
+    harness.connected.clear();
+    for (seconds, expected) in [(30, FIRST_TOKEN_WORKER), (40, COORDINATOR)] {
+        harness.advance_seconds(seconds);
+        harness.connect_node(COORDINATOR);
+        harness.advance_seconds(1);
+        harness.assert_members(1, &[expected]);
+    }
+}
+
+#[test]
+fn each_repetition_has_an_event_with_its_cause() {
+    let mut harness = Harness::with_memory_limits(3, &[128, 1024, 1024]);
+    harness.send_message(1, WorkerMessage::FreeDiskSpace(10));
+    (harness.scheduler).handle_session_closed(harness.now, create_id(2));
+    harness.connect_node_with_memory(2, 1024);
+    harness.advance_seconds(5);
+    for reporter in [0, 1, 0] {
+        harness.exhaust_member(1, reporter);
+    }
+    harness.assert_members(1, &[2]);
+    let events = harness.scheduler.get_status(harness.now, None).events;
+    let lines = events.iter().map(ToString::to_string);
+    assert_eq!(
+        Vec::from_iter(lines.filter(|line| line.contains("repeated"))),
+        [
+            "it lost a worker or its leader",
+            "it can avoid the workers with little free disk space",
+            "it can avoid the workers with less memory"
+        ]
+        .map(|cause| format!("run 1: is repeated, because {cause}: out of memory"))
+    );
+}
+
+/// The harness reports no new level, so the recovery never ends.
+#[test]
+fn a_recovery_near_the_disk_limit_admits_replacements_once() {
+    for (disk_bytes, expected) in [(100, &[0, 1][..]), (700, &[0, 1, 2])] {
+        let mut harness = Harness::new(4, 3, 1);
+        harness.disk_bytes = disk_bytes;
+        (harness.scheduler).handle_session_closed(harness.now, create_id(2));
+        for node in [2, 3] {
+            harness.advance_seconds(1);
+            harness.connect_node(node);
+            harness.advance_seconds(1);
+            harness.assert_members(1, expected);
+        }
+    }
+}
+
+/// A log that was rolled back has given the id and the epoch to another run.
+#[test]
+fn a_leader_ignores_the_epoch_and_the_outcome_of_a_run_with_another_handle() {
+    for (checksum, is_accepted) in [(0, true), (7, false)] {
+        let record = RunRecord {
+            epoch: 5,
+            members: vec![0],
+            ..create_record(1)
+        };
+        let mut harness = Harness::new(1, 0, 0);
+        (harness.scheduler).handle_log_change(harness.now, vec![record], &[]);
+        let (run, epoch) = (1, 5);
+        let run_epoch = RunEpoch {
+            run,
+            checksum,
+            epoch,
+        };
+        harness.held_runs.insert(run, Some(run_epoch));
+        harness.connect_node(0);
+        let outcome = Outcome::Result(Default::default());
+        harness.send_message(0, WorkerMessage::RunEnded { run_epoch, outcome });
+        harness.advance_seconds(5);
+        assert_eq!(harness.ended_runs.contains(&1), is_accepted);
+        if !is_accepted {
+            harness.assert_members(1, &[0]);
+        }
+    }
+}
+
+/// The harness reports no new level. One of 1,000 workers is replaced twice per second, which limits a
+/// run to 250.
+#[test]
+fn a_run_that_turnover_starves_drops_members() {
+    let mut harness = Harness::new(0, 0, 1);
+    (0..1000).for_each(|index| harness.connect_node(FIRST_TOKEN_WORKER + index));
+    harness.advance_seconds(5);
+    for index in 0..280 {
+        let node = harness.connected.pop_first().unwrap();
+        (harness.scheduler).handle_session_closed(harness.now, create_id(node));
+        harness.connect_node(FIRST_TOKEN_WORKER + 1000 + index);
+        harness.advance_seconds(index as u32 % 2);
+        if index == 200 {
+            assert!((800..900).contains(&harness.epochs[&1].1.len()));
+        }
+    }
+    assert!((240..=260).contains(&harness.epochs[&1].1.len()));
 }

@@ -39,9 +39,6 @@ pub enum OutdatedLog {
     Fork,
     #[error("the log has no run, and another node has restored a log that has runs")]
     EmptyFormation,
-    /// The process restarts, but keeps its log.
-    #[error("the worker holds runs or epochs of a history that the cluster has lost")]
-    WorkerState,
 }
 
 /// The settled generation, with its nodes if this node's log has them.

@@ -1,10 +1,11 @@
 //! Drives the scheduler state machine while this node is the leader.
 
 mod admission;
+mod leader_scheduler;
 mod records;
 mod roles;
-mod term;
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,40 +15,54 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 pub(crate) use self::admission::compute_max_queue_length;
-pub(crate) use self::roles::{can_lose_every_worker, list_nodes_by_role};
-use self::term::Term;
+use self::leader_scheduler::{HELLO_TIMEOUT, LeaderScheduler};
+pub(crate) use self::roles::can_lose_every_worker;
 use crate::RunId;
 use crate::log::Command;
-use crate::net::Stream;
+use crate::net::{PeerKind, Stream, split_into_frames};
 use crate::raft::LogMember;
+use crate::session_messages::SessionRequest;
+use crate::wire::MAX_FRAME_BYTES;
 
-/// How long a new session waits for its first message, and for this node to become the leader.
-const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a worker that asks for the leader waits for a new one.
+const LOCATE_WAIT: Duration = Duration::from_secs(2);
 const RESET_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// A handle of the node's scheduler. It is inactive unless the node is the leader.
 pub struct Scheduler {
-    terms: watch::Receiver<Option<Arc<Term>>>,
+    log: Arc<LogMember>,
+    terms: watch::Receiver<Option<Arc<LeaderScheduler>>>,
 }
 
 impl Scheduler {
     /// Starts the scheduler in `tasks`.
     pub fn start(log: Arc<LogMember>, tasks: &mut JoinSet<()>) -> Self {
         let (publisher, terms) = watch::channel(None);
-        tasks.spawn(lead_terms(log, publisher));
-        Self { terms }
+        tasks.spawn(lead_terms(log.clone(), publisher));
+        Self { log, terms }
     }
 
-    /// Takes over a connection that a worker opened.
-    pub fn serve_session(&self, stream: Stream) {
-        let mut terms = self.terms.clone();
-        tokio::spawn(async move {
-            // A worker may learn of this leader before the leader has applied its log.
-            let term = async { terms.wait_for(Option::is_some).await.ok()?.clone() };
-            if let Ok(Some(term)) = timeout(HELLO_TIMEOUT, term).await {
-                term.run_session(stream).await;
+    /// Serves a connection that a worker opened.
+    pub async fn serve_connection(&self, stream: Stream, peer_kind: PeerKind) -> io::Result<()> {
+        let (mut reader, mut writer) = split_into_frames(stream, MAX_FRAME_BYTES);
+        match timeout(HELLO_TIMEOUT, reader.receive_message()).await?? {
+            SessionRequest::LocateLeader { previous } => {
+                let mut leaders = self.log.watch_leader();
+                let change = leaders.wait_for(|leader| leader.is_some() && *leader != previous);
+                _ = timeout(LOCATE_WAIT, change).await;
+                let leader = leaders.borrow().clone();
+                timeout(HELLO_TIMEOUT, writer.send_message(&leader)).await?
             }
-        });
+            SessionRequest::OpenSession { last_epoch } => {
+                // A worker may learn of this leader before the leader has applied its log.
+                let mut terms = self.terms.clone();
+                let term = async { terms.wait_for(Option::is_some).await.ok()?.clone() };
+                let term = timeout(HELLO_TIMEOUT, term).await?;
+                (term.ok_or(io::ErrorKind::ConnectionAborted)?)
+                    .run_session((reader, writer), last_epoch, peer_kind)
+                    .await
+            }
+        }
     }
 
     /// Returns an empty status unless this node is the leader. `run` selects one run.
@@ -69,7 +84,7 @@ impl Scheduler {
     }
 }
 
-async fn lead_terms(log: Arc<LogMember>, publisher: watch::Sender<Option<Arc<Term>>>) {
+async fn lead_terms(log: Arc<LogMember>, publisher: watch::Sender<Option<Arc<LeaderScheduler>>>) {
     let mut leaders = log.watch_leader();
     let is_local = |leader: &_| log.is_self(leader);
     while let Ok(Some(leader)) = (leaders.wait_for(is_local).await).map(|leader| leader.clone()) {
@@ -84,7 +99,7 @@ async fn lead_terms(log: Arc<LogMember>, publisher: watch::Sender<Option<Arc<Ter
             continue;
         }
         let (proposals, receiver) = mpsc::unbounded_channel();
-        let term = Arc::new(Term::new(log.clone(), leader.term, proposals));
+        let term = Arc::new(LeaderScheduler::new(log.clone(), leader.term, proposals));
         publisher.send_replace(Some(term.clone()));
         tokio::select! {
             () = term.run_term(&leader) => {}

@@ -43,10 +43,12 @@ impl RecordCache {
             self.runs.insert(run.id, (run.clone(), spec.clone()));
             records.push(RunRecord {
                 run: run.id,
+                checksum: compute_checksum(run, &spec),
                 spec,
                 submitter: submission.submitter.as_str().into(),
                 options: submission.options,
                 is_full_width: submission.spec.options.full_width,
+                disk_limit: submission.spec.options.disk_limit,
                 epoch: run.epoch,
                 members: run.members.clone(),
                 ledger: match run.build_id == build_id {
@@ -59,10 +61,17 @@ impl RecordCache {
     }
 }
 
+fn compute_checksum(run: &Run, spec: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(run.get_handle().to_string().as_bytes());
+    hasher.update(spec);
+    hasher.finalize()
+}
+
 pub(super) fn create_command(proposal: LogProposal, state: &LogState, build_id: &str) -> Command {
     match proposal {
         LogProposal::StartEpoch {
-            run_epoch: RunEpoch { run, epoch },
+            run_epoch: RunEpoch { run, epoch, .. },
             members,
         } => Command::StartEpoch {
             run,
@@ -72,11 +81,11 @@ pub(super) fn create_command(proposal: LogProposal, state: &LogState, build_id: 
             started_at_ms: Some(get_unix_time_ms()),
         },
         LogProposal::AppendLedger {
-            run_epoch: RunEpoch { run, epoch },
+            run_epoch: RunEpoch { run, epoch, .. },
             update,
         } => Command::AppendLedger { run, epoch, update },
         LogProposal::EndRun {
-            run_epoch: RunEpoch { run, epoch },
+            run_epoch: RunEpoch { run, epoch, .. },
             outcome,
             elapsed,
         } => {

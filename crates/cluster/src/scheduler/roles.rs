@@ -19,7 +19,7 @@ pub(crate) fn list_nodes_by_role(log: &LogMember) -> (BTreeSet<NodeId>, BTreeSet
     (list_nodes(Role::Worker), list_nodes(Role::Coordinator))
 }
 
-/// Whether the cluster has workers, and they are at most a third of its nodes.
+/// Whether a failed third of the members can hold every worker, so that coordinators are fallback workers.
 pub(crate) fn can_lose_every_worker(worker_count: usize, coordinator_count: usize) -> bool {
-    worker_count > 0 && 2 * worker_count <= coordinator_count
+    2 * worker_count <= coordinator_count
 }

@@ -70,7 +70,10 @@ impl Backend for EngineBackend {
             memory_lease: Some(memory.clone()),
             disk_limit: spec.options.disk_limit,
             plan_directory: Some(self.context.segment_directory.with_file_name("plans")),
-            identity: spec.compute_identity(&format!("{name} {}", self.context.log.get_build_id())),
+            identity: spec.compute_identity(&format!(
+                "{name} {}",
+                self.context.network.builds.get_build_id()
+            )),
             directory: Some(self.context.segment_directory.join(name)),
         };
         let execution = Execution::new(job, resources)?;

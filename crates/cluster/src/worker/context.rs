@@ -4,17 +4,17 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use fleetcheck_engine::MemoryPool;
+use tokio::sync::watch;
 
 use crate::NodeId;
+use crate::log::Leader;
 use crate::net::Network;
-use crate::raft::LogMember;
 
 #[derive(Clone)]
 pub struct WorkerContext {
     pub node_id: NodeId,
-    /// A coordinator searches only while every worker is down.
-    pub is_coordinator: bool,
-    /// The address at which other nodes reach this one.
+    /// The address at which other nodes reach this one. If its host is unspecified, the worker announces
+    /// the address of its route to the leader.
     pub address: String,
     /// Differs between clusters, which may have equal run ids.
     pub cluster_id: String,
@@ -26,5 +26,5 @@ pub struct WorkerContext {
     pub memory_limit: u64,
     pub memory_pool: Arc<MemoryPool>,
     pub network: Network,
-    pub log: Arc<LogMember>,
+    pub leaders: watch::Receiver<Option<Leader>>,
 }

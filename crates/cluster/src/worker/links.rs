@@ -12,9 +12,10 @@ use tokio::sync::oneshot;
 
 use super::{CONNECT_TIMEOUT, Driver, State};
 use crate::net::{
-    FrameReader, FrameWriter, MessageSender, Service, Stream, create_message_queue,
+    FrameReader, FrameWriter, MessageSender, Principal, Service, Stream, create_message_queue,
     split_into_frames,
 };
+use crate::session_messages::TOKEN_WORKER_IDS;
 use crate::wire::MAX_FRAME_BYTES;
 
 /// An unused link stays open for this long, because its peer may already be in a later epoch.
@@ -122,10 +123,11 @@ impl LinkTable {
 }
 
 async fn connect_to_peer(driver: Arc<Driver>, peer: Peer) -> io::Result<Connection> {
-    let connection = driver
-        .context
-        .network
-        .connect(&peer.address, Service::Exchange);
+    let server = match TOKEN_WORKER_IDS.contains(&peer.id.node) {
+        true => Principal::TokenWorker,
+        false => Principal::Node,
+    };
+    let connection = (driver.context.network).connect_to(server, &peer.address, Service::Exchange);
     let stream = tokio::time::timeout(CONNECT_TIMEOUT, connection).await??;
     let (reader, mut writer) = split_into_frames(stream, MAX_FRAME_BYTES);
     writer

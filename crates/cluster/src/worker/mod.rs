@@ -21,7 +21,7 @@ use fleetcheck_protocol::{self as protocol, StallFreeClock, WorkerOutput};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
 use self::backend::EngineBackend;
@@ -30,6 +30,7 @@ pub use self::context::WorkerContext;
 use self::links::LinkTable;
 use crate::RunId;
 use crate::net::{MessageSender, Stream};
+use crate::session_messages::LogStatus;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -44,6 +45,8 @@ struct Driver {
     state: Mutex<State>,
     backend: EngineBackend,
     tick_interval_shortened: Notify,
+    /// What the leader of the current session has last reported.
+    log_status: watch::Sender<Option<LogStatus>>,
 }
 
 struct State {
@@ -91,10 +94,25 @@ impl WorkerHandle {
             }),
             backend,
             tick_interval_shortened: Notify::new(),
+            log_status: watch::Sender::new(None),
         });
         tasks.spawn(session::maintain_session(driver.clone()));
         tasks.spawn(run_ticks(driver.clone()));
         Self(driver)
+    }
+
+    /// The value is `None` while the worker has no session.
+    pub fn watch_log_status(&self) -> watch::Receiver<Option<LogStatus>> {
+        self.0.log_status.subscribe()
+    }
+
+    /// Tells the leader that this process is about to exit, and returns once the session has ended.
+    pub async fn leave_cluster(&self) {
+        let mut log_status = self.watch_log_status();
+        if let Some(session) = &self.0.state.lock().session {
+            session.send_message(WorkerMessage::Leaving);
+        }
+        _ = log_status.wait_for(Option::is_none).await;
     }
 
     /// Takes over a connection that another worker opened.

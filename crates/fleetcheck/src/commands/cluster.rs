@@ -18,6 +18,7 @@ use super::cluster_arguments::ClientArguments;
 use super::cluster_shape::{
     ShapeArguments, add_default_port, create_cluster, load_or_create_cluster,
 };
+use super::token::{TokenArguments, issue_token};
 use crate::arguments::{NodeResourceArguments, get_default_data_directory, load_config};
 use crate::console::{print_stderr, print_stdout, print_value};
 use crate::dashboard::{DashboardArguments, start_dashboard};
@@ -41,6 +42,8 @@ pub enum ClusterCommand {
     Backup(BackupArguments),
     /// Add the runs of backups or old logs to a running cluster
     Restore(RestoreArguments),
+    /// Write a token, with which any number of workers can join from any address
+    Token(TokenArguments),
     /// Add nodes to a running cluster and to its file; then start them
     Add(AddArguments),
     /// Remove a node from a running cluster for good
@@ -120,6 +123,7 @@ pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
             }
         }
         ClusterCommand::Up(arguments) => run_all_nodes(arguments)?,
+        ClusterCommand::Token(arguments) => issue_token(arguments)?,
         ClusterCommand::Status(arguments) => {
             let mut status = arguments.client.create_client()?.get_status()?;
             status.live.remove_ledger_tails();

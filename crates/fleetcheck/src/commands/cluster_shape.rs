@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use clap::builder::RangedU64ValueParser;
 use fleetcheck_cluster::config::{
     CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, Role, VoterPolicy, validate_address,
 };
@@ -26,7 +27,7 @@ pub struct ShapeArguments {
     #[arg(long, value_name = "N", value_parser = create_count_parser(100))]
     coordinators: Option<usize>,
     /// The number of workers on loopback [default: 4]
-    #[arg(long, value_name = "N", value_parser = create_count_parser(MAX_LOCAL_WORKER_COUNT))]
+    #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::new().range(..=MAX_LOCAL_WORKER_COUNT))]
     workers: Option<usize>,
     /// The nodes that vote in the log; only `all` survives the loss of any third [default: all]
     #[arg(long, value_parser = create_enum_parser::<VoterPolicy>(&["all", "coordinators"]))]
@@ -102,8 +103,8 @@ fn read_hosts(path: &Path, coordinator_count: usize) -> Result<Vec<String>> {
         addresses.push(address);
     }
     ensure!(
-        addresses.len() > coordinator_count,
-        "{} lists {} hosts, but {coordinator_count} coordinators and a worker need more",
+        addresses.len() >= coordinator_count,
+        "{} lists {} hosts, but {coordinator_count} coordinators need more",
         path.display(),
         addresses.len()
     );

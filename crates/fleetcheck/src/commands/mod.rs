@@ -15,8 +15,10 @@ mod report;
 mod runs;
 mod simulate;
 mod suite;
+mod token;
 mod validate;
 mod wait;
+mod worker;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
@@ -69,7 +71,11 @@ pub enum Command {
     /// Run one coordinator of a cluster
     Coordinator(node::NodeArguments),
     /// Run one worker of a cluster
-    Worker(node::NodeArguments),
+    #[command(after_help = "\
+Examples:
+  fleetcheck worker --cluster /etc/fleetcheck/cluster.toml --node host17 --data-dir /var/lib/fleetcheck
+  fleetcheck worker --token-file worker.token --listen 0.0.0.0:7400 --data-dir /var/lib/fleetcheck")]
+    Worker(worker::WorkerArguments),
     /// Queue a run on a cluster and print its id
     Submit(Box<runs::SubmitArguments>),
     /// Show the progress or the result of a run
@@ -102,7 +108,7 @@ pub fn run_command(command: Command) -> Result<ExitStatus> {
         Command::Init(arguments) => init::run_init(&arguments),
         Command::Cluster(command) => cluster::run_cluster(&command),
         Command::Coordinator(arguments) => node::run_node(Role::Coordinator, &arguments),
-        Command::Worker(arguments) => node::run_node(Role::Worker, &arguments),
+        Command::Worker(arguments) => worker::run_worker(&arguments),
         Command::Submit(arguments) => runs::run_submit(&arguments),
         Command::Status(arguments) => runs::run_status(&arguments),
         Command::Wait(arguments) => wait::run_wait(&arguments),

@@ -11,30 +11,29 @@ use fleetcheck_cluster::launcher::bind_to_parent;
 use fleetcheck_cluster::net::Principal;
 use fleetcheck_cluster::node::{self, ClusterNode, LogFailure, NodeOptions};
 
-use super::cluster_arguments::ClusterFileArgument;
-use crate::arguments::{NodeResourceArguments, get_default_data_directory};
+use crate::arguments::{NodeResourceArguments, get_default_data_directory, load_config};
 use crate::dashboard::{DashboardArguments, start_dashboard};
 use crate::exit::{CommandError, ExitStatus};
 
 #[derive(Args, Debug)]
 #[command(after_help = "\
-Examples:
-  fleetcheck coordinator --cluster /etc/fleetcheck/cluster.toml --node 0
-  fleetcheck worker --cluster /etc/fleetcheck/cluster.toml --node host17 --data-dir /var/lib/fleetcheck")]
+Example:
+  fleetcheck coordinator --cluster /etc/fleetcheck/cluster.toml --node 0")]
 pub struct NodeArguments {
-    #[command(flatten)]
-    file: ClusterFileArgument,
+    /// The cluster file
+    #[arg(long, value_name = "FILE", required = true)]
+    cluster: Option<PathBuf>,
     /// This node in the cluster file: its index, its HOST:PORT, or its HOST
-    #[arg(long)]
-    node: String,
+    #[arg(long, required = true)]
+    node: Option<String>,
     /// Directory for this node's log and segments [default: in the user's state directory]
     #[arg(long, value_name = "DIR")]
-    data_dir: Option<PathBuf>,
+    pub data_dir: Option<PathBuf>,
     /// Listen here instead of on the node's address, such as 0.0.0.0:7400 behind NAT
     #[arg(long, value_name = "HOST:PORT")]
-    listen: Option<String>,
+    pub listen: Option<String>,
     #[command(flatten)]
-    resources: NodeResourceArguments,
+    pub resources: NodeResourceArguments,
     #[command(flatten)]
     dashboard: DashboardArguments,
     /// Standard input is the listening socket, and the node ends with this parent process
@@ -44,7 +43,7 @@ pub struct NodeArguments {
 
 pub fn run_node(role: Role, arguments: &NodeArguments) -> Result<ExitStatus> {
     arguments.launcher_pid.map(bind_to_parent).transpose()?;
-    let config = arguments.file.load_config()?;
+    let config = load_config(arguments.cluster.as_ref().expect("--cluster is required"))?;
     let create_error = || CommandError::Invalid(format!("cannot start the {role}"));
     let options = create_options(role, config, arguments).with_context(create_error)?;
     let principal = Principal::select_for_node(options.config.get_directory(), options.node_id);
@@ -89,7 +88,7 @@ fn create_options(
 
 /// Returns the one node with `role` whose index, address or host is `--node`.
 fn find_node(config: &ClusterConfig, role: Role, arguments: &NodeArguments) -> Result<NodeId> {
-    let name = arguments.node.as_str();
+    let name = arguments.node.as_deref().expect("--node is required");
     let matches = config.iter_nodes().filter(|(id, node)| {
         node.role == role
             && (name.parse() == Ok(*id) || node.address == name || node.get_host() == Some(name))

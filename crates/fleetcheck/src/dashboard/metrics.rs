@@ -22,6 +22,7 @@ const CLUSTER_METRICS: &[Metric<ClusterStatus>] = &[
     ("leader_term", "Term of the leader", |status| status.leader.term as f64),
     ("nodes", "Members of the log", |status| status.members.len() as f64),
     ("nodes_up", "Members that answer the leader", |status| status.members.iter().filter(|member| member.is_up).count() as f64),
+    ("token_workers", "Token workers that are connected to the leader", |status| status.live.iterate_token_workers().count() as f64),
     ("unfinished_runs", "Runs that are queued or running", |status| status.queue.len() as f64),
 ];
 

@@ -147,8 +147,20 @@ pub fn format_cluster_status(status: &ClusterStatus) -> String {
     });
     let header = [&["NODE", "ROLE", "ADDRESS", "LOG"], &WORKER_HEADER[..]].concat();
     sections.push(format_table(&header, rows));
+    sections.extend(format_token_workers(&status.live));
     sections.extend(format_events(&status.live));
     sections.join("\n\n")
+}
+
+fn format_token_workers(live: &LiveStatus) -> Option<String> {
+    let count = live.iterate_token_workers().count();
+    let rows = live.iterate_token_workers().map(|worker| {
+        let token = worker.token.clone().unwrap_or_default();
+        let row = vec![worker.node.to_string(), token, worker.address.clone()];
+        [row, format_worker(worker)].concat()
+    });
+    let header = [&["WORKER", "TOKEN", "ADDRESS"], &WORKER_HEADER[..]].concat();
+    (count > 0).then(|| format!("token workers: {count}\n{}", format_table(&header, rows)))
 }
 
 fn format_worker(worker: &WorkerStatus) -> Vec<String> {

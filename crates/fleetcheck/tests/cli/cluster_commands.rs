@@ -55,7 +55,7 @@ fn invalid_clusters_and_nodes_are_refused_with_their_cause() {
     for (command, cause) in [
         ("cluster init new --hosts twice.txt", "listed twice"),
         (
-            "cluster init new --hosts few.txt --coordinators 4",
+            "cluster init new --hosts few.txt --coordinators 5",
             "lists 4 hosts",
         ),
         (

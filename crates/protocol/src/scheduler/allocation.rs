@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::claim::Class;
-use super::context::Context;
+use super::context::SchedulerContext;
 use super::epochs::Phase;
 use super::preemption::{get_precedence, select_preempting_run};
 use super::queue::compute_queue_time;
+use super::registry::WorkerRegistry;
 use super::run::{ActiveRun, Runs};
 use super::shares::{Request, divide_workers};
 use super::small_runs::{Load, measure_loads};
@@ -17,11 +18,11 @@ use crate::{NodeId, RunId};
 
 /// Only a run of this age takes workers from others, and only from an epoch of this age.
 const MIN_REBALANCE_AGE: Duration = Duration::from_secs(2);
-/// Until `Context::reserve_until`, one worker in this many is in no share.
+/// Until `SchedulerContext::reserve_until`, one worker in this many is in no share.
 const RESERVE_DIVISOR: usize = 16;
 
 /// Moves the shares towards a fair division.
-pub fn adjust_shares(runs: &mut Runs, context: &mut Context) {
+pub fn adjust_shares(runs: &mut Runs, context: &mut SchedulerContext) {
     // The members of such a run look free until it is adopted.
     let is_resuming =
         |run: &ActiveRun| run.epochs.phase == Phase::Resuming && run.record.members.len() > 1;
@@ -85,7 +86,7 @@ pub fn adjust_shares(runs: &mut Runs, context: &mut Context) {
         let run: &mut ActiveRun = runs.get_mut(&id).expect("the targets name runs");
         let count = target.saturating_sub(count_share(run)).min(available_count);
         available_count -= count;
-        extend_share(run, count, &mut free, &loads)
+        extend_share(run, count, &mut free, &loads, &context.registry)
     };
     let mut grants = Vec::new();
     for &(id, target) in &targets {
@@ -97,7 +98,7 @@ pub fn adjust_shares(runs: &mut Runs, context: &mut Context) {
         .any(|run| is_exclusive(run) && !run.exhaustion.is_waiting())
     {
         for &(id, _) in &targets {
-            let demand = runs[&id].claim.demand;
+            let demand = runs[&id].claim.get_request_count();
             grants.push((id, grant_workers(runs, id, demand)));
         }
     }
@@ -154,7 +155,11 @@ fn count_share(run: &ActiveRun) -> usize {
 }
 
 /// Returns the large runs in queue order, each with the size that its share should have.
-fn compute_targets(runs: &Runs, context: &Context, worker_count: usize) -> Vec<(RunId, usize)> {
+fn compute_targets(
+    runs: &Runs,
+    context: &SchedulerContext,
+    worker_count: usize,
+) -> Vec<(RunId, usize)> {
     let mut large: Vec<_> = (runs.values())
         .filter(|run| run.claim.class != Class::Small)
         .filter(|run| run.claim.has_share || run.is_computing() || run.is_waiting(context))
@@ -205,7 +210,7 @@ fn compute_targets(runs: &Runs, context: &Context, worker_count: usize) -> Vec<(
             Some(id) if id != run.record.run => (share_count, share_count),
             Some(_) if owner_count > usize::from(run.claim.has_share) => (0, 0),
             None if is_young => (min_count, share_count),
-            _ => (min_count, run.claim.demand),
+            _ => (min_count, run.claim.get_request_count()),
         }
     };
     let requests: Vec<_> = (large.iter().zip(large.iter().map(create_request)))
@@ -227,12 +232,13 @@ fn extend_share(
     count: usize,
     free: &mut BTreeSet<WorkerId>,
     loads: &BTreeMap<NodeId, Load>,
+    registry: &WorkerRegistry,
 ) -> Vec<WorkerId> {
     if count == 0 {
         return Vec::new();
     }
     let mut workers = Vec::from_iter(free.iter().copied());
-    workers.retain(|worker| !run.exhaustion.is_excluded(worker.node));
+    workers.retain(|worker| run.exhaustion.may_use(&registry.entries[&worker.node]));
     if workers.is_empty() {
         return workers;
     }

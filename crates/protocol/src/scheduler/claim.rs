@@ -46,6 +46,8 @@ pub struct Claim {
     pub class: Class,
     /// The number of workers that the run can use.
     pub demand: usize,
+    /// The width beyond which the turnover of token workers would slow the run down.
+    pub max_width: usize,
     /// The workers that should be the members.
     pub workers: BTreeSet<WorkerId>,
     /// Whether `workers` is a share. If not, it holds at most one worker, the host.
@@ -79,6 +81,7 @@ impl Claim {
                 Class::Small
             },
             demand: if is_full_width { usize::MAX } else { 1 },
+            max_width: usize::MAX,
             workers: BTreeSet::new(),
             has_share: false,
             needs_share: false,
@@ -92,6 +95,20 @@ impl Claim {
             window: LevelTiming::default(),
             window_started_at: Duration::ZERO,
         }
+    }
+
+    /// Returns the number of workers that the run asks for.
+    pub fn get_request_count(&self) -> usize {
+        self.demand.min(self.max_width)
+    }
+
+    /// Asks for a share of any size, or for the whole cluster if the run has had a share.
+    pub fn request_every_worker(&mut self) {
+        self.class = match self.has_share || self.needs_share {
+            true => Class::Exclusive,
+            false => Class::Large,
+        };
+        (self.demand, self.max_width, self.needs_share) = (usize::MAX, usize::MAX, true);
     }
 
     pub fn remove_worker(&mut self, worker: WorkerId) {
@@ -112,13 +129,13 @@ impl Claim {
         (self.window, self.window_started_at) = (LevelTiming::default(), now);
     }
 
-    /// Raises the demand of a run whose `member_count` members are busy or short of memory.
+    /// Raises the demand of a run whose `member_count` members are busy, or short of memory or disk space.
     pub fn update_demand(
         &mut self,
         member_count: usize,
         progress: &Progress,
         epoch_age: Duration,
-        is_short_of_memory: bool,
+        is_short_of_space: bool,
         now: Duration,
     ) {
         if now < self.window_started_at + GROWTH_INTERVAL {
@@ -138,7 +155,7 @@ impl Claim {
             || is_measured && mean_compute_time.div_duration_f64(wall_time) >= min_busy_share;
         let is_steep = progress.queued_count >= MIN_STEEP_QUEUE_LENGTH * member_count as u64
             && u128::from(progress.queued_count) >= 2 * progress.state_count;
-        if is_busy || is_steep || is_short_of_memory {
+        if is_busy || is_steep || is_short_of_space {
             self.class = self.class.max(Class::Large);
             self.demand = self.demand.max(select_demand(member_count, progress));
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::proposals::LogProposal;
 use super::registry::WorkerRegistry;
+use super::turnover::Turnover;
 use crate::message::{Directive, LeaderMessage, Role, WorkerId};
 use crate::status::{Event, EventKind};
 use crate::{Epoch, NodeId, RunId, Timeouts};
@@ -22,15 +23,16 @@ pub enum SchedulerOutput {
 }
 
 #[derive(Default)]
-pub struct Context {
+pub struct SchedulerContext {
     pub now: Duration,
     pub elected_at: Duration,
     pub has_quorum: bool,
     pub quorum_changed_at: Duration,
     pub registry: WorkerRegistry,
+    pub turnover: Turnover,
     /// The size of the largest epoch that the log held when this leader was elected.
     pub logged_member_count: u32,
-    /// The current nodes of the cluster, by role.
+    /// The nodes of the cluster file, by role.
     pub workers: BTreeSet<NodeId>,
     pub coordinators: BTreeSet<NodeId>,
     pub leader_node: Option<NodeId>,
@@ -44,18 +46,22 @@ pub struct Context {
     pub outputs: Vec<SchedulerOutput>,
 }
 
-impl Context {
+impl SchedulerContext {
     pub fn get_timeouts(&self) -> Timeouts {
         Timeouts::for_worker_count((self.registry.get_worker_count()).max(self.logged_member_count))
     }
 
-    /// Whether the cluster has a worker that cannot be a member now.
+    /// Whether the cluster file lists a worker that cannot be a member now.
     pub fn has_missing_workers(&self) -> bool {
         let mut entries = self
             .workers
             .iter()
             .map(|node| self.registry.entries.get(node));
         entries.any(|entry| !entry.is_some_and(|entry| entry.is_eligible(self.now)))
+    }
+
+    pub fn has_only_fallback_workers(&self) -> bool {
+        (self.registry.entries.keys()).all(|node| self.coordinators.contains(node))
     }
 
     pub fn allocate_epoch(&mut self) -> Epoch {

@@ -45,6 +45,8 @@ pub struct Epochs {
     pub recovering_since: Option<Duration>,
     /// Whether a failure has caused that, and not only a change of the size.
     pub has_failed: bool,
+    /// Whether workers have joined since the last failure. Each join starts the recovery again.
+    pub has_replacements: bool,
     /// Whether the next epoch need not wait for lost members to return.
     pub has_waited_for_members: bool,
     pub outcome: Option<Outcome>,
@@ -69,6 +71,7 @@ impl Epochs {
             ledger,
             recovering_since: None,
             has_failed: false,
+            has_replacements: false,
             has_waited_for_members: false,
             outcome: None,
             link_failures: LinkFailures::default(),
@@ -114,7 +117,7 @@ impl Epochs {
             } => (failed_at, restart_at),
             _ => (now, now),
         };
-        self.has_failed = true;
+        (self.has_failed, self.has_replacements) = (true, false);
         let restart_at = restart_at.max(now + debounce).min(failed_at + MAX_DEBOUNCE);
         self.phase = Phase::Failed {
             failed_at,

@@ -1,86 +1,87 @@
-//! What happens to a run that lacks memory or disk space. It ends only if no other run, no missing or
-//! late worker, no single full disk, no small worker and no client of the leader can have been the cause.
+//! Decides what happens to a run that lacks memory or disk space.
+//!
+//! An attempt that had its whole allocation to itself shows that the capacity of that allocation is too
+//! small. The run is repeated if its attempt showed nothing, or if an allocation exceeds every capacity
+//! that was too small. See `journal/design/exhausted-runs.md`.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::capacity::{Allocation, Capacity};
 use super::claim::{Claim, Class};
-use super::context::Context;
-use super::epochs::Epochs;
+use super::context::SchedulerContext;
+use super::registry::Entry;
 use crate::NodeId;
-use crate::message::Outcome;
+use crate::status::RetryCause;
 
 /// While workers are still missing, a run restarts once no other has returned for this long.
 const QUIET_TIME: Duration = Duration::from_secs(5);
-/// The attempts of an exclusive run that may fail because other runs were in the way. The next one has
+/// A run waits this long for the replacements of token workers. For the nodes of the cluster file, it
+/// waits without a limit.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(60);
+/// Under constant turnover every attempt loses a token worker, so only this many are repeated for that.
+const MAX_TURNOVER_RETRY_COUNT: u32 = 2;
+/// The attempts of an exclusive run that may fail because of contention with other runs. The next one has
 /// its workers to itself, although small runs must then wait.
-const MAX_DISTURBED_COUNT: u32 = 3;
-/// No other run starts this soon after a disturbed one, because a full process stops its newest run.
+const MAX_CONTENTION_COUNT: u32 = 3;
+/// No other run starts this soon after such an attempt, because a full process stops its newest run.
 const MIN_ISOLATION_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Exhaustion {
-    /// Whether a member was lost in this attempt, or may have been under an earlier leader. The others
-    /// may then hold more than their share.
-    pub has_lost_member: bool,
+    allocation: Allocation,
+    /// Whether this attempt has lost a worker, so that the others may hold more than their share.
+    has_lost_node: bool,
+    has_lost_token_worker: bool,
     /// The smallest epoch since the run last lost its files. States that were placed then may not have moved.
     min_member_count: Option<usize>,
-    /// The nodes that the attempt avoids: those with little free disk space or memory, coordinators beside a worker, and the leader.
-    excluded_nodes: BTreeSet<NodeId>,
-    /// The candidates in the last attempt that failed without excluding any.
-    tried_candidates: Candidates,
-    disturbed_count: u32,
+    insufficient_capacities: Vec<Capacity>,
+    /// Of `allocation`, when it was adopted.
+    initial_capacity: Option<Capacity>,
+    has_failed: bool,
+    contention_count: u32,
+    turnover_retry_count: u32,
     wait: Option<Wait>,
 }
 
-pub enum ExhaustionAction {
-    End(Outcome),
-    /// Return the run to the queue for an attempt with more resources.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Decision {
     Retry {
+        cause: RetryCause,
         keeps_files: bool,
     },
+    /// Missing workers may provide a better allocation.
+    Wait,
+    End,
 }
 
-/// A run that waits until the missing workers return or are removed from the cluster.
 struct Wait {
-    outcome: Outcome,
-    /// The workers that did not suffice.
-    candidates: Candidates,
-}
-
-/// Nodes with their memory limits. A worker that restarts with another limit counts as a new one.
-type Candidates = BTreeSet<(NodeId, u64)>;
-
-fn list_candidates(context: &Context) -> Candidates {
-    let workers = context.registry.list_candidates(context.now).into_iter();
-    workers
-        .map(|worker| (worker.node, context.registry.get_hello(worker).memory_limit))
-        .collect()
+    shortage: String,
+    /// Until then, token workers are expected.
+    deadline: Duration,
 }
 
 impl Exhaustion {
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
     pub fn is_waiting(&self) -> bool {
         self.wait.is_some()
     }
 
     /// Whether the run has failed beside another run although it had every worker.
     pub fn excludes_time_sliced_runs(&self) -> bool {
-        self.disturbed_count > 0
+        self.contention_count > 0
     }
 
     /// Whether small runs must avoid the workers of an attempt of `age`.
     pub fn excludes_small_runs(&self, age: Duration) -> bool {
-        self.disturbed_count >= MAX_DISTURBED_COUNT
+        self.contention_count >= MAX_CONTENTION_COUNT
             || self.excludes_time_sliced_runs() && age < MIN_ISOLATION_TIME
     }
 
-    pub fn is_excluded(&self, node: NodeId) -> bool {
-        self.excluded_nodes.contains(&node)
-    }
-
-    fn list_usable_nodes(&self, candidates: &Candidates) -> BTreeSet<NodeId> {
-        let nodes = candidates.iter().map(|&(node, _)| node);
-        nodes.filter(|&node| !self.is_excluded(node)).collect()
+    pub fn may_use(&self, entry: &Entry) -> bool {
+        self.allocation.includes(entry)
     }
 
     pub fn record_epoch(&mut self, member_count: usize) {
@@ -88,81 +89,111 @@ impl Exhaustion {
         *min_count = member_count.min(*min_count);
     }
 
-    /// Records that the member `reporter` failed with `outcome`, and widens `claim` for a retry.
-    pub fn record_failure(
-        &mut self,
-        claim: &mut Claim,
-        reporter: NodeId,
-        outcome: Outcome,
-        context: &Context,
-    ) -> ExhaustionAction {
-        let candidates = list_candidates(context);
-        let usable_nodes = self.list_usable_nodes(&candidates);
-        let had_every_worker = self.min_member_count >= Some(usable_nodes.len());
-        let has_lost_member = std::mem::take(&mut self.has_lost_member);
-        self.disturbed_count += u32::from(!has_lost_member && claim.class == Class::Exclusive);
-        let is_disturbed = claim.has_shared_worker
-            || !had_every_worker && self.disturbed_count <= MAX_DISTURBED_COUNT + 1;
-        if !has_lost_member && !is_disturbed {
-            let max_fault_count = (context.workers.len() + context.coordinators.len()) / 3;
-            let full_nodes = (context.registry).list_full_disks(&usable_nodes, max_fault_count);
-            let small_nodes = (context.registry).list_small_workers(&usable_nodes, reporter);
-            if self.excluded_nodes.is_empty() {
-                self.tried_candidates.clone_from(&candidates);
-            }
-            let coordinators = &usable_nodes & &context.coordinators;
-            if !coordinators.is_empty() && coordinators != usable_nodes {
-                self.excluded_nodes.extend(coordinators);
-            } else if full_nodes.contains(&reporter) {
-                self.excluded_nodes.extend(full_nodes);
-            } else if context.leader_node == Some(reporter) && usable_nodes.len() > 1 {
-                // The leader's answers to clients take memory that no run can spill.
-                self.excluded_nodes.insert(reporter);
-            } else if !small_nodes.is_empty() {
-                // One member confirms a counterexample, and may hold all sets.
-                self.excluded_nodes.extend(small_nodes);
-            } else if !candidates.is_subset(&self.tried_candidates) {
-                // The new workers may suffice together with the excluded ones.
-                self.excluded_nodes.clear();
-            } else if context.has_missing_workers() {
-                self.wait = Some(Wait {
-                    outcome,
-                    candidates,
-                });
-                self.excluded_nodes.clear();
-            } else {
-                return ExhaustionAction::End(outcome);
-            }
-            self.disturbed_count = self.disturbed_count.min(1);
-        }
-        let had_share = claim.has_share || claim.needs_share;
-        claim.class = if had_share {
-            Class::Exclusive
-        } else {
-            Class::Large
-        };
-        (claim.demand, claim.needs_share) = (usize::MAX, true);
-        // A checkpoint would keep the states on the workers that were too few for them.
-        let keeps_files = is_disturbed && had_every_worker && !has_lost_member;
-        self.min_member_count.take_if(|_| !keeps_files);
-        ExhaustionAction::Retry { keeps_files }
+    /// Records that the attempt has lost a member, or may have under an earlier leader.
+    pub fn record_loss(&mut self, is_token_worker: bool) {
+        self.has_lost_node |= !is_token_worker;
+        self.has_lost_token_worker |= is_token_worker;
     }
 
-    /// Lets a run that waits for missing workers start again, or ends it if they were removed.
-    pub fn poll_wait(&mut self, epochs: &mut Epochs, context: &Context) {
-        if self.wait.is_none() && self.excluded_nodes.is_empty() {
-            return;
+    /// Ends the attempt in which the member `reporter` has reported `shortage`.
+    pub fn record_failure(
+        &mut self,
+        claim: &Claim,
+        reporter: NodeId,
+        shortage: &str,
+        context: &SchedulerContext,
+    ) -> Decision {
+        self.has_failed = true;
+        let capacity = self.allocation.measure_capacity(context);
+        let had_every_worker = self.min_member_count >= capacity.map(|it| it.stable_worker_count);
+        let interference = self.find_interference(claim, had_every_worker);
+        let mut deadline = context.now;
+        let decision = if let Some(cause) = interference {
+            // A checkpoint would keep the states on the workers that were too few for them.
+            let keeps_files = cause == RetryCause::SharedWorker && had_every_worker;
+            Decision::Retry { cause, keeps_files }
+        } else {
+            self.contention_count = self.contention_count.min(1);
+            let measured = capacity.map(|it| it.with_disk_space_of(self.initial_capacity));
+            self.insufficient_capacities.extend(measured);
+            if context.registry.is_below_peak(context.now) || context.has_only_fallback_workers() {
+                deadline += REPLACEMENT_TIMEOUT;
+            }
+            let alternatives = self.allocation.list_alternatives(reporter, context);
+            self.decide_retry(alternatives, deadline, context)
+        };
+        if !matches!(
+            decision,
+            Decision::Retry {
+                keeps_files: true,
+                ..
+            }
+        ) {
+            self.min_member_count = None;
         }
-        let candidates = list_candidates(context);
-        if self.list_usable_nodes(&candidates).is_empty() {
-            self.excluded_nodes.clear();
+        self.wait = (decision == Decision::Wait).then(|| Wait {
+            shortage: shortage.to_owned(),
+            deadline,
+        });
+        decision
+    }
+
+    /// Returns why the attempt says nothing about its allocation, if such attempts are still repeated.
+    fn find_interference(&mut self, claim: &Claim, had_every_worker: bool) -> Option<RetryCause> {
+        let has_turnover = std::mem::take(&mut self.has_lost_token_worker)
+            && self.turnover_retry_count < MAX_TURNOVER_RETRY_COUNT;
+        self.turnover_retry_count += u32::from(has_turnover);
+        if std::mem::take(&mut self.has_lost_node) || has_turnover {
+            return Some(RetryCause::LostWorker);
         }
-        let is_quiet = context.now >= context.registry.changed_at + QUIET_TIME;
-        let has_new_worker = |wait: &Wait| !candidates.is_subset(&wait.candidates);
-        let is_over =
-            |wait: &mut Wait| !context.has_missing_workers() || is_quiet && has_new_worker(wait);
-        if let Some(wait) = self.wait.take_if(is_over).filter(|it| !has_new_worker(it)) {
-            epochs.outcome = Some(wait.outcome);
+        self.contention_count += u32::from(claim.class == Class::Exclusive);
+        if claim.has_shared_worker {
+            return Some(RetryCause::SharedWorker);
         }
+        (!had_every_worker && self.contention_count <= MAX_CONTENTION_COUNT + 1)
+            .then_some(RetryCause::UnusedWorkers)
+    }
+
+    /// Adopts the first of `alternatives`, or else all workers, if that exceeds every insufficient capacity.
+    fn decide_retry(
+        &mut self,
+        mut alternatives: Vec<(RetryCause, Allocation)>,
+        deadline: Duration,
+        context: &SchedulerContext,
+    ) -> Decision {
+        alternatives.push((RetryCause::MoreCapacity, Allocation::default()));
+        let is_better = |capacity: &Capacity| {
+            (self.insufficient_capacities.iter()).all(|other| capacity.exceeds(other))
+        };
+        let better = alternatives.into_iter().find(|(_, allocation)| {
+            (allocation.measure_capacity(context).as_ref()).is_some_and(is_better)
+        });
+        match better {
+            Some((cause, allocation)) => {
+                self.initial_capacity = allocation.measure_capacity(context);
+                self.allocation = allocation;
+                let keeps_files = false;
+                Decision::Retry { cause, keeps_files }
+            }
+            None if context.has_missing_workers() || context.now < deadline => Decision::Wait,
+            None => Decision::End,
+        }
+    }
+
+    /// Returns the decision and the shortage of a run that has waited for missing workers.
+    pub fn poll_wait(&mut self, context: &SchedulerContext) -> Option<(Decision, String)> {
+        if self.allocation != Allocation::default()
+            && self.allocation.measure_capacity(context).is_none()
+        {
+            self.allocation = Allocation::default();
+        }
+        let deadline = self.wait.as_ref()?.deadline;
+        let expects_workers = context.has_missing_workers() || context.now < deadline;
+        if expects_workers && context.now < context.registry.changed_at + QUIET_TIME {
+            return None;
+        }
+        let decision = self.decide_retry(Vec::new(), deadline, context);
+        let wait = self.wait.take_if(|_| decision != Decision::Wait)?;
+        Some((decision, wait.shortage))
     }
 }

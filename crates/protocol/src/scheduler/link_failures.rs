@@ -31,6 +31,11 @@ impl LinkFailures {
         self.current_epoch.is_empty()
     }
 
+    /// Forgets the earlier failures of the links of workers for which `may_return` is false.
+    pub fn retain_workers(&mut self, may_return: impl Fn(WorkerId) -> bool) {
+        (self.earlier_epochs).retain(|&(low, high)| may_return(low) && may_return(high));
+    }
+
     /// Ends the epoch, and returns a greedy vertex cover of the failed links among `survivors`. A
     /// link that closed for the first time is retried instead. Among workers with equally many
     /// failed links, the one with more failures in earlier epochs is selected, and then the one

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use super::context::Context;
+use super::context::SchedulerContext;
 use super::epochs::Epochs;
 use super::proposals::RunRecord;
-use crate::message::{Assignment, Role, RunEpoch, WorkerId};
+use crate::message::{Assignment, Role, WorkerId};
 use crate::{Epoch, Grid};
 
 /// Starts an epoch on `members`, and returns it. Member 0 is first, since it starts the search.
@@ -13,7 +13,7 @@ pub fn send_assignments(
     record: &RunRecord,
     epochs: &Epochs,
     members: &[WorkerId],
-    context: &mut Context,
+    context: &mut SchedulerContext,
 ) -> Epoch {
     let (epoch, options) = (context.allocate_epoch(), record.options);
     let grid = Grid::new(members.len() as u32, options.grid_dimensions);
@@ -23,6 +23,7 @@ pub fn send_assignments(
         let peers = neighbors.map(|neighbor| members[neighbor.member as usize]);
         let assignment = Assignment {
             spec: record.spec.clone(),
+            checksum: record.checksum,
             ledger: ledger.clone(),
             grid,
             member,
@@ -40,16 +41,17 @@ pub fn send_assignments(
 pub fn find_resumed_members(
     record: &RunRecord,
     epochs: &Epochs,
-    context: &Context,
+    context: &SchedulerContext,
 ) -> Option<(Vec<WorkerId>, bool)> {
-    let (timeouts, RunEpoch { run, epoch }) = (context.get_timeouts(), epochs.run_epoch);
+    let (timeouts, run_epoch) = (context.get_timeouts(), epochs.run_epoch);
     let entries = (record.members.iter()).filter_map(|node| context.registry.entries.get(node));
     let entries: Vec<_> = entries.filter(|entry| entry.is_connected).collect();
     let member_count = record.members.len();
     let is_complete = entries.len() == member_count;
     let is_intact = is_complete
         && epochs.link_failures.is_empty()
-        && (entries.iter()).all(|entry| entry.hello.runs.get(&run) == Some(&Some(epoch)));
+        && (entries.iter())
+            .all(|entry| entry.hello.runs.get(&record.run) == Some(&Some(run_epoch)));
     let members: Vec<_> = entries.iter().map(|entry| entry.hello.peer.id).collect();
     // With most members missing, they are more likely starting up than lost.
     let timeout = match 2 * members.len() + 1 >= member_count {

@@ -1,10 +1,13 @@
 //! The state machine of the leader: sessions, failure detection, and the workers of each run.
 
 mod allocation;
+mod backoff;
+mod capacity;
 mod claim;
 mod context;
 mod epochs;
 mod exhaustion;
+mod fallback_workers;
 mod forecast;
 mod link_failures;
 mod members;
@@ -20,14 +23,14 @@ mod shares;
 mod small_runs;
 mod status;
 mod stragglers;
-mod substitutes;
 mod time_slicing;
+mod turnover;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use self::claim::Class;
-use self::context::Context;
+use self::context::SchedulerContext;
 pub use self::context::SchedulerOutput;
 use self::epochs::Phase;
 pub use self::proposals::{LogProposal, RunRecord};
@@ -37,12 +40,12 @@ use crate::message::{
     LeaderMessage, LinkFailure, Outcome, RunEpoch, RunUpdate, WorkerId, WorkerMessage,
 };
 use crate::status::{EventKind, EvictionCause, LiveStatus, RunStatus, append_level_timing};
-use crate::{NodeId, RunId};
+use crate::{Epoch, NodeId, RunId};
 
 /// The scheduler of one term. Every method takes the time of a
 /// [`StallFreeClock`](crate::StallFreeClock), and is followed by [`Scheduler::take_outputs`].
 pub struct Scheduler {
-    context: Context,
+    context: SchedulerContext,
     runs: Runs,
     /// The status of the run that ended last.
     last_status: Option<RunStatus>,
@@ -55,14 +58,14 @@ impl Scheduler {
     /// `records` are the runs that have not ended, after every command of the earlier terms.
     pub fn new(now: Duration, term: u64, records: Vec<RunRecord>) -> Self {
         let member_counts = records.iter().map(|record| record.members.len() as u32);
-        let mut context = Context {
+        let mut context = SchedulerContext {
             now,
             elected_at: now,
             has_quorum: true,
             quorum_changed_at: now,
             logged_member_count: member_counts.max().unwrap_or(0),
             last_epoch: term << 32,
-            ..Context::default()
+            ..SchedulerContext::default()
         };
         context.record_event(None, EventKind::LeaderElected { term });
         let create_run = |record: RunRecord| (record.run, ActiveRun::new(record, now));
@@ -86,6 +89,11 @@ impl Scheduler {
         status
     }
 
+    /// Returns the highest epoch that this leader has assigned.
+    pub fn get_last_epoch(&self) -> Epoch {
+        self.context.last_epoch
+    }
+
     pub fn get_min_memory_limit(&self) -> Option<u64> {
         let entries = (self.context.workers.iter())
             .filter_map(|node| self.context.registry.entries.get(node));
@@ -97,7 +105,7 @@ impl Scheduler {
         (self.context.has_quorum, self.context.quorum_changed_at) = (has_quorum, now);
     }
 
-    /// Sets the nodes of the cluster, connected or not, without the removed ones.
+    /// Sets the nodes of the cluster file, connected or not.
     pub fn set_nodes(&mut self, workers: BTreeSet<NodeId>, coordinators: BTreeSet<NodeId>) {
         (self.context.workers, self.context.coordinators) = (workers, coordinators);
     }
@@ -126,6 +134,7 @@ impl Scheduler {
                 Some(run) if run.record.spec == record.spec => run.record = record,
                 Some(run) => {
                     run.release_holders(false, context);
+                    run.record_event(EventKind::RunRestarted, context);
                     let mut restarted = ActiveRun::new(record, now);
                     restarted.epochs.activated_at = run.epochs.activated_at;
                     *run = restarted;
@@ -138,18 +147,12 @@ impl Scheduler {
 
     pub fn handle_tick(&mut self, now: Duration) {
         self.context.now = now;
-        substitutes::update_worker_availability(&mut self.context);
-        let timeout = self.context.get_timeouts().session;
-        for worker in (self.context.registry)
-            .list_workers(|entry| entry.is_connected && now >= entry.last_received_at + timeout)
-        {
-            sessions::close_session(
-                &mut self.runs,
-                &mut self.context,
-                worker,
-                EvictionCause::HeartbeatTimeout,
-            );
-        }
+        fallback_workers::update_worker_availability(&mut self.context);
+        sessions::close_silent_sessions(&mut self.runs, &mut self.context);
+        sessions::release_leaving_workers(&mut self.runs, &mut self.context);
+        let entries = self.context.registry.entries.values();
+        (self.context.turnover)
+            .update_rate(now, || entries.filter(|it| it.is_token_worker()).count());
         let heartbeat_interval = self.context.get_timeouts().heartbeat_interval;
         for run in self.runs.values_mut() {
             let forecast = run.create_forecast(now);
@@ -164,9 +167,11 @@ impl Scheduler {
             }
         }
         if self.context.has_quorum {
-            substitutes::dismiss_substitutes(&mut self.runs, &mut self.context);
-            (self.runs.values_mut())
-                .for_each(|run| run.exhaustion.poll_wait(&mut run.epochs, &self.context));
+            fallback_workers::release_fallback_workers(&mut self.runs, &mut self.context);
+            for run in self.runs.values_mut() {
+                run.poll_exhaustion(&mut self.context);
+                run.update_max_width(&self.context);
+            }
             allocation::adjust_shares(&mut self.runs, &mut self.context);
             precompilation::prepare_idle_workers(&mut self.runs, &mut self.context);
         }
@@ -222,6 +227,11 @@ impl Scheduler {
                     entry.last_received_at = now;
                     (self.context.outputs)
                         .push(SchedulerOutput::Send(worker, LeaderMessage::Keepalive));
+                }
+            }
+            WorkerMessage::Leaving => {
+                if let Some(entry) = self.context.registry.find_connected(worker) {
+                    entry.is_leaving = true;
                 }
             }
             WorkerMessage::Prepared(id) => {

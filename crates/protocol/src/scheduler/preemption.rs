@@ -1,7 +1,7 @@
 //! Lets a run that cannot be time-sliced take workers from runs that have computed for much longer.
 
 use super::claim::Class;
-use super::context::Context;
+use super::context::SchedulerContext;
 use super::run::{ActiveRun, Runs};
 use super::time_slicing::{PREEMPTION_FACTOR, compute_rank};
 
@@ -15,7 +15,7 @@ pub fn get_precedence(run: &ActiveRun) -> (i8, bool) {
 }
 
 /// Gives precedence to at most one run. It keeps it until it ends or is preempted itself.
-pub fn select_preempting_run(runs: &mut Runs, context: &Context) {
+pub fn select_preempting_run(runs: &mut Runs, context: &SchedulerContext) {
     let now = context.now;
     let owners = Vec::from_iter(runs.values().filter(|run| run.claim.has_share));
     let iterate_owners = || owners.iter().copied();

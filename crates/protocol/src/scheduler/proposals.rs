@@ -17,11 +17,15 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RunRecord {
     pub run: RunId,
+    /// Covers the run's handle and `spec`.
+    pub checksum: u32,
     pub spec: Arc<[u8]>,
     pub submitter: Arc<str>,
     pub options: ClusterOptions,
     /// The run starts on its whole share of the workers.
     pub is_full_width: bool,
+    /// The bytes that the run may store on each worker.
+    pub disk_limit: Option<u64>,
     /// 0 before the first epoch.
     pub epoch: Epoch,
     pub members: Vec<NodeId>,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::claim::Class;
-use super::context::Context;
+use super::context::SchedulerContext;
 use super::run::{ActiveRun, Runs};
 use super::shares::compute_weight;
 use crate::RunId;
@@ -14,7 +14,11 @@ const PRIORITY_STEP: Duration = Duration::from_secs(60);
 
 /// Returns the runs of the selected classes that wait for a worker, in the order in which they get
 /// one. Submitters take turns, in proportion to the weights of their runs.
-pub fn list_queue(runs: &Runs, context: &Context, is_selected: fn(Class) -> bool) -> Vec<RunId> {
+pub fn list_queue(
+    runs: &Runs,
+    context: &SchedulerContext,
+    is_selected: fn(Class) -> bool,
+) -> Vec<RunId> {
     let mut turn_counts = BTreeMap::<&str, usize>::new();
     let mut waiting = Vec::new();
     for run in runs.values().filter(|run| is_selected(run.claim.class)) {

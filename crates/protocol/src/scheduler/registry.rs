@@ -1,138 +1,155 @@
 //! The workers that the leader knows, and when each may be a member.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::NodeId;
+use super::backoff::Backoff;
 use crate::message::{Hello, WorkerId};
 use crate::status::{EvictionCause, WorkerMetrics};
+use crate::{NodeId, Timeouts};
 
-const MAX_BACKOFF: Duration = Duration::from_secs(600);
+/// The backoffs of this many disconnected token workers are kept.
+const MAX_DEPARTED_COUNT: usize = 1024;
+/// The highest worker count is remembered for this long.
+const PEAK_RETENTION: Duration = Duration::from_secs(60);
 
 pub struct Entry {
     pub hello: Hello,
     pub metrics: WorkerMetrics,
     pub is_connected: bool,
+    pub is_leaving: bool,
     pub last_received_at: Duration,
+    /// What the last acknowledgment told the worker.
+    pub timeouts: Timeouts,
     /// The resident memory of the process, or 0 while it has no run.
     pub memory_bytes: u64,
+    /// The files of the runs of which it is a member.
+    pub disk_bytes: u64,
     /// On the volume of the segments, if the worker has reported it.
     pub free_disk_bytes: Option<u64>,
-    /// `None` before the node's first eviction.
-    pub backoff: Option<Duration>,
-    /// An earlier session has lasted for `backoff`.
-    is_backoff_served: bool,
-    evicted_at: Duration,
     pub connected_at: Duration,
+    backoff: Backoff,
 }
 
 impl Entry {
-    /// Whether the node has been connected, without an eviction, for as long as its backoff.
+    /// Whether the worker stays, and has been connected without an eviction for as long as its backoff.
     pub fn is_eligible(&self, now: Duration) -> bool {
-        self.is_connected && self.has_served_backoff(now)
+        self.is_connected && !self.is_leaving && self.backoff.is_served(self.connected_at, now)
     }
 
-    fn has_served_backoff(&self, now: Duration) -> bool {
-        self.is_backoff_served
-            || now >= self.connected_at.max(self.evicted_at) + self.backoff.unwrap_or_default()
-            || now >= self.evicted_at + 2 * MAX_BACKOFF
+    pub fn is_token_worker(&self) -> bool {
+        self.hello.token.is_some()
     }
 
-    /// Doubles the backoff. A node without an eviction in twice `MAX_BACKOFF` starts over.
-    fn record_eviction(&mut self, cause: EvictionCause, now: Duration) {
-        let min_backoff = match cause {
-            // Reconnecting shows that the fault is over.
-            EvictionCause::ConnectionClosed | EvictionCause::HeartbeatTimeout => Duration::ZERO,
-            // Only another epoch can show it, and that epoch costs a timeout if the fault remains.
-            EvictionCause::LinkFailure => Duration::from_secs(20),
-            EvictionCause::Straggler => Duration::from_secs(60),
-        };
-        let previous = self
-            .backoff
-            .filter(|_| now < self.evicted_at + 2 * MAX_BACKOFF);
-        let doubled = previous.map_or(Duration::ZERO, |backoff| {
-            2 * backoff + Duration::from_secs(4)
-        });
-        self.backoff = Some(doubled.clamp(min_backoff, MAX_BACKOFF));
-        (self.evicted_at, self.is_backoff_served) = (now, false);
+    /// Returns the bytes that runs can store, or `u64::MAX` before the worker's first report.
+    pub fn get_disk_capacity(&self) -> u64 {
+        (self.free_disk_bytes.unwrap_or(u64::MAX)).saturating_add(self.disk_bytes)
+    }
+
+    /// Returns the backoff for the worker's next session.
+    fn get_remaining_backoff(&self) -> Backoff {
+        (self.backoff).end_session(self.connected_at, self.last_received_at)
     }
 }
 
 #[derive(Default)]
 pub struct WorkerRegistry {
+    /// The nodes of the cluster file that have had a session, and the token workers that have one now.
     pub entries: BTreeMap<NodeId, Entry>,
-    /// When a worker last connected or disconnected.
+    /// When a node of the cluster file last connected or disconnected, or the workers exceeded their
+    /// peak count. Token workers that only replace others leave it unchanged.
     pub changed_at: Duration,
+    peak_count: usize,
+    peak_at: Duration,
+    /// Oldest first.
+    departed_backoffs: VecDeque<(NodeId, Backoff)>,
 }
 
 impl WorkerRegistry {
     pub fn connect_worker(&mut self, hello: Hello, now: Duration) {
-        let node = hello.peer.id.node;
-        let previous = self.entries.get(&node);
+        let (node, is_token_worker) = (hello.peer.id.node, hello.token.is_some());
+        let index = self.departed_backoffs.iter().position(|it| it.0 == node);
+        let departed = index.and_then(|index| self.departed_backoffs.remove(index));
+        let backoff = (self.entries.get(&node).map(Entry::get_remaining_backoff))
+            .or(departed.map(|(_, backoff)| backoff));
         let entry = Entry {
             hello,
             metrics: WorkerMetrics::default(),
             is_connected: true,
+            is_leaving: false,
             last_received_at: now,
+            timeouts: Timeouts::for_worker_count(0),
             memory_bytes: 0,
+            disk_bytes: 0,
             free_disk_bytes: None,
-            backoff: previous.and_then(|entry| entry.backoff),
-            is_backoff_served: previous
-                .is_some_and(|it| it.has_served_backoff(it.last_received_at)),
-            evicted_at: previous.map_or(Duration::ZERO, |entry| entry.evicted_at),
             connected_at: now,
+            backoff: backoff.unwrap_or_default(),
         };
         self.entries.insert(node, entry);
-        self.changed_at = now;
+        if !is_token_worker || self.entries.len() > self.get_peak_count(now) {
+            self.changed_at = now;
+        }
+        self.record_peak(now);
+    }
+
+    /// `worker` must have a session.
+    pub fn disconnect_worker(&mut self, worker: WorkerId, now: Duration) {
+        self.record_peak(now);
+        let entry = (self.find_connected(worker)).expect("the worker has a session");
+        entry.is_connected = false;
+        if !entry.is_token_worker() {
+            self.changed_at = now;
+            return;
+        }
+        let backoff = entry.get_remaining_backoff();
+        self.entries.remove(&worker.node);
+        if backoff.get_duration().is_some() {
+            self.departed_backoffs.push_back((worker.node, backoff));
+            if self.departed_backoffs.len() > MAX_DEPARTED_COUNT {
+                self.departed_backoffs.pop_front();
+            }
+        }
+    }
+
+    fn get_peak_count(&self, now: Duration) -> usize {
+        usize::from(now < self.peak_at + PEAK_RETENTION) * self.peak_count
+    }
+
+    fn record_peak(&mut self, now: Duration) {
+        if self.entries.len() >= self.get_peak_count(now) {
+            (self.peak_count, self.peak_at) = (self.entries.len(), now);
+        }
+    }
+
+    /// Whether token workers have vanished recently, and are not all replaced.
+    pub fn is_below_peak(&self, now: Duration) -> bool {
+        self.entries.len() < self.get_peak_count(now)
     }
 
     pub fn record_eviction(&mut self, worker: WorkerId, cause: EvictionCause, now: Duration) {
         if let Some(entry) = self.entries.get_mut(&worker.node) {
-            entry.record_eviction(cause, now);
+            entry.backoff.record_eviction(cause, now);
         }
     }
 
-    /// `worker` must have connected.
+    /// `worker` must be connected.
     pub fn get_hello(&self, worker: WorkerId) -> &Hello {
         &self.entries[&worker.node].hello
     }
 
     /// Returns the share of its memory limit that `worker` uses.
     pub fn compute_memory_use(&self, worker: WorkerId) -> f64 {
-        let entry = &self.entries[&worker.node];
-        entry.memory_bytes as f64 / entry.hello.memory_limit.max(1) as f64
+        self.entries.get(&worker.node).map_or(0.0, |entry| {
+            entry.memory_bytes as f64 / entry.hello.memory_limit.max(1) as f64
+        })
     }
 
-    /// Returns those of `nodes` that have under half of their median free disk space, or of a higher
-    /// quantile if `max_fault_count` full disks would include the median.
-    pub fn list_full_disks(&self, nodes: &BTreeSet<NodeId>, max_fault_count: usize) -> Vec<NodeId> {
-        let get_disk = |&node: &NodeId| Some((self.entries.get(&node)?.free_disk_bytes?, node));
-        let mut disks = Vec::from_iter(nodes.iter().filter_map(get_disk));
-        disks.sort_unstable();
-        let reference = disks
-            .get(max_fault_count.max(disks.len() / 2))
-            .or(disks.last());
-        let reference_bytes = reference.map_or(0, |disk| disk.0);
-        let full_disks = disks.iter().take_while(|disk| disk.0 < reference_bytes / 2);
-        full_disks.map(|disk| disk.1).collect()
-    }
-
-    /// Returns a proper subset of `nodes`: those whose memory limit exceeds that of `reporter` by at most an
-    /// eighth, since the default limits of equal machines differ slightly. If those are all, the least limit
-    /// replaces that of `reporter`, because every member reports a shortage of the sets.
-    pub fn list_small_workers(&self, nodes: &BTreeSet<NodeId>, reporter: NodeId) -> Vec<NodeId> {
-        let get_limit = |node: &NodeId| Some(self.entries.get(node)?.hello.memory_limit);
-        let select_nodes = |limit: u64| {
-            let is_small = |node: &NodeId| get_limit(node) <= Some(limit.saturating_add(limit / 8));
-            Vec::from_iter(nodes.iter().copied().filter(is_small))
-        };
-        let limits = [
-            get_limit(&reporter),
-            nodes.iter().filter_map(get_limit).min(),
-        ];
-        (limits.into_iter().flatten().map(select_nodes))
-            .find(|small_nodes| small_nodes.len() < nodes.len())
-            .unwrap_or_default()
+    /// Returns the share of the available disk space that `worker` uses, if a run may store `limit` bytes.
+    pub fn compute_disk_use(&self, worker: WorkerId, limit: Option<u64>) -> f64 {
+        self.entries.get(&worker.node).map_or(0.0, |entry| {
+            let capacity = (entry.get_disk_capacity()).min(limit.unwrap_or(u64::MAX));
+            entry.disk_bytes as f64 / capacity.max(1) as f64
+        })
     }
 
     /// Returns the entry of `worker`, if it is the node's current process and has a session.
@@ -162,15 +179,15 @@ impl WorkerRegistry {
         if !eligible.is_empty() {
             return eligible;
         }
-        let connected = self.entries.values().filter(|entry| entry.is_connected);
+        let connected = (self.entries.values()).filter(|it| it.is_connected && !it.is_leaving);
         connected
-            .min_by_key(|entry| entry.backoff)
+            .min_by_key(|entry| entry.backoff.get_duration())
             .map(|entry| entry.hello.peer.id)
             .into_iter()
             .collect()
     }
 
-    /// Counts disconnected workers too, so that timeouts never shrink under a leader.
+    /// Counts the disconnected nodes of the cluster file too, which are expected to return.
     pub fn get_worker_count(&self) -> u32 {
         self.entries.len() as u32
     }

@@ -16,7 +16,7 @@ const MAX_JOIN_INTERVAL: Duration = Duration::from_secs(64);
 #[derive(Default)]
 pub struct Resizing {
     /// The workers that were asked to compile the model.
-    pub invited: BTreeSet<WorkerId>,
+    pub requested: BTreeSet<WorkerId>,
     /// The members that were asked to hand over in this epoch, and those that have.
     pub leaving: BTreeSet<WorkerId>,
     pub handed_over: BTreeSet<WorkerId>,
@@ -31,7 +31,7 @@ impl Resizing {
     }
 
     pub fn forget_worker(&mut self, worker: WorkerId) {
-        self.invited.remove(&worker);
+        self.requested.remove(&worker);
         self.prepared.remove(&worker);
     }
 
@@ -45,15 +45,10 @@ impl Resizing {
         epoch_age: Duration,
         now: Duration,
     ) -> BTreeSet<WorkerId> {
-        let ready = newcomers & &self.prepared;
-        if ready.is_empty() {
-            self.first_prepared_at = None;
-            return ready;
-        }
-        let deadline = *self.first_prepared_at.get_or_insert(now) + PREPARE_TIMEOUT;
+        let ready = self.list_ready_workers(newcomers, now);
         let interval = MIN_JOIN_INTERVAL * (1 << self.small_join_count.min(8));
         let is_small_gain = ready.len() < member_count;
-        if ready.len() < newcomers.len() && now < deadline
+        if ready.is_empty()
             || is_small_gain && epoch_age < interval.min(MAX_JOIN_INTERVAL)
             || !is_useful(ready.len())
         {
@@ -62,5 +57,34 @@ impl Resizing {
         self.small_join_count += u32::from(is_small_gain);
         self.first_prepared_at = None;
         ready
+    }
+
+    /// As [`Self::take_joiners`], whatever their number and the age of the epoch.
+    pub fn take_replacements(
+        &mut self,
+        newcomers: &BTreeSet<WorkerId>,
+        now: Duration,
+    ) -> BTreeSet<WorkerId> {
+        let ready = self.list_ready_workers(newcomers, now);
+        self.first_prepared_at.take_if(|_| !ready.is_empty());
+        ready
+    }
+
+    /// Returns the `newcomers` that have compiled the model, or none while the others are awaited.
+    fn list_ready_workers(
+        &mut self,
+        newcomers: &BTreeSet<WorkerId>,
+        now: Duration,
+    ) -> BTreeSet<WorkerId> {
+        let ready = newcomers & &self.prepared;
+        if ready.is_empty() {
+            self.first_prepared_at = None;
+            return ready;
+        }
+        let deadline = *self.first_prepared_at.get_or_insert(now) + PREPARE_TIMEOUT;
+        match ready.len() < newcomers.len() && now < deadline {
+            true => BTreeSet::new(),
+            false => ready,
+        }
     }
 }

@@ -4,16 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::claim::{Claim, Class};
-use super::context::{Context, SchedulerOutput};
+use super::context::{SchedulerContext, SchedulerOutput};
 use super::epochs::{Epochs, Phase};
-use super::exhaustion::{Exhaustion, ExhaustionAction};
+use super::exhaustion::{Decision, Exhaustion};
 use super::forecast::Forecast;
 use super::members::{find_resumed_members, send_assignments};
 use super::proposals::{Proposer, RunRecord};
 use super::resizing::Resizing;
+use super::turnover::TURNOVER_WINDOW;
 use crate::message::{LeaderMessage, Outcome, Role, RunEpoch, WorkerId};
 use crate::status::{EventKind, EvictionCause, RunStatus, WorkerMetrics};
 use crate::{NodeId, RunId};
+
+/// A run whose members use more of their memory or disk space takes every worker that it can get.
+const MAX_RESOURCE_USE: f64 = 0.5;
 
 pub type Runs = BTreeMap<RunId, ActiveRun>;
 
@@ -33,10 +37,23 @@ pub struct ActiveRun {
 
 impl ActiveRun {
     pub fn new(record: RunRecord, now: Duration) -> Self {
-        let RunRecord { run, epoch, .. } = record;
+        let RunRecord {
+            run,
+            checksum,
+            epoch,
+            ..
+        } = record;
         Self {
             claim: Claim::new(record.is_full_width || record.options.min_workers > 0),
-            epochs: Epochs::new(RunEpoch { run, epoch }, record.ledger.clone(), now),
+            epochs: Epochs::new(
+                RunEpoch {
+                    run,
+                    checksum,
+                    epoch,
+                },
+                record.ledger.clone(),
+                now,
+            ),
             resizing: Resizing::default(),
             exhaustion: Exhaustion::default(),
             holders: BTreeSet::new(),
@@ -74,7 +91,7 @@ impl ActiveRun {
     }
 
     /// Whether the run lacks nothing but a worker. It waits while more are expected to connect.
-    pub fn is_waiting(&self, context: &Context) -> bool {
+    pub fn is_waiting(&self, context: &SchedulerContext) -> bool {
         if self.is_computing() || self.epochs.outcome.is_some() || self.exhaustion.is_waiting() {
             return false;
         }
@@ -94,7 +111,7 @@ impl ActiveRun {
         }
     }
 
-    pub fn reconcile_state(&mut self, context: &mut Context) {
+    pub fn reconcile_state(&mut self, context: &mut SchedulerContext) {
         if self.epochs.outcome.is_none() {
             match self.epochs.phase {
                 Phase::Queued
@@ -119,7 +136,7 @@ impl ActiveRun {
         &mut self,
         worker: WorkerId,
         cause: EvictionCause,
-        context: &mut Context,
+        context: &mut SchedulerContext,
     ) -> bool {
         self.claim.remove_worker(worker);
         self.resizing.forget_worker(worker);
@@ -127,8 +144,8 @@ impl ActiveRun {
         if is_evicted {
             (self.epochs).fail_epoch(context.now, context.get_timeouts().debounce);
             self.status.eviction_count += 1;
-            self.exhaustion.has_lost_member = true;
             let node = worker.node;
+            (self.exhaustion).record_loss(context.registry.entries[&node].is_token_worker());
             self.record_event(EventKind::WorkerEvicted { node, cause }, context);
         }
         is_evicted
@@ -139,7 +156,7 @@ impl ActiveRun {
         &mut self,
         worker: WorkerId,
         cause: EvictionCause,
-        context: &mut Context,
+        context: &mut SchedulerContext,
     ) {
         if self.evict_worker(worker, cause, context) {
             context.registry.record_eviction(worker, cause, context.now);
@@ -148,21 +165,21 @@ impl ActiveRun {
     }
 
     /// Makes `worker` leave its epoch, and have a search that is ready for the next.
-    pub fn assign_standby(&mut self, worker: WorkerId, context: &mut Context) {
+    pub fn assign_standby(&mut self, worker: WorkerId, context: &mut SchedulerContext) {
         let spec = self.record.spec.clone();
         context.assign_role(worker, self.record.run, Role::Standby { spec });
         self.holders.insert(worker);
     }
 
     /// Makes `worker` compile the model, unless it has been asked to.
-    pub fn invite_worker(&mut self, worker: WorkerId, context: &mut Context) {
-        if self.resizing.invited.insert(worker) {
+    pub fn request_compilation(&mut self, worker: WorkerId, context: &mut SchedulerContext) {
+        if self.resizing.requested.insert(worker) {
             self.assign_standby(worker, context);
         }
     }
 
     /// Frees the memory and the files of `worker`, unless it is a member or the run is suspended.
-    pub fn release_standby(&mut self, worker: WorkerId, context: &mut Context) {
+    pub fn release_standby(&mut self, worker: WorkerId, context: &mut SchedulerContext) {
         let is_needed = matches!(self.epochs.phase, Phase::Resuming | Phase::Queued)
             || self.epochs.survivors.contains(&worker);
         if !is_needed && self.holders.remove(&worker) {
@@ -175,7 +192,7 @@ impl ActiveRun {
         }
     }
 
-    pub fn release_holders(&mut self, keeps_files: bool, context: &mut Context) {
+    pub fn release_holders(&mut self, keeps_files: bool, context: &mut SchedulerContext) {
         for &worker in &self.holders {
             context.assign_role(worker, self.record.run, Role::Release { keeps_files });
         }
@@ -184,7 +201,7 @@ impl ActiveRun {
 
     /// Returns the run to the queue. With `keeps_files`, it resumes from its checkpoints if it gets
     /// the same workers.
-    pub fn suspend_run(&mut self, keeps_files: bool, context: &mut Context) {
+    pub fn suspend_run(&mut self, keeps_files: bool, context: &mut SchedulerContext) {
         self.claim.earlier_service_time = self.get_service_time(context.now);
         self.claim.suspended_at = context.now;
         self.release_holders(keeps_files, context);
@@ -194,26 +211,45 @@ impl ActiveRun {
         self.record_event(EventKind::RunSuspended, context);
     }
 
-    pub fn receive_outcome(&mut self, reporter: NodeId, outcome: Outcome, context: &mut Context) {
+    pub fn receive_outcome(
+        &mut self,
+        reporter: NodeId,
+        outcome: Outcome,
+        context: &mut SchedulerContext,
+    ) {
         if self.epochs.outcome.is_some() || self.epochs.phase == Phase::Queued {
             return;
         }
-        let Outcome::Exhausted(reason) = &outcome else {
+        let Outcome::Exhausted(shortage) = outcome else {
             self.epochs.outcome = Some(outcome);
             return;
         };
-        let reason = reason.clone();
-        match (self.exhaustion).record_failure(&mut self.claim, reporter, outcome, context) {
-            ExhaustionAction::End(outcome) => self.epochs.outcome = Some(outcome),
-            ExhaustionAction::Retry { keeps_files } => self.suspend_run(keeps_files, context),
-        }
-        if self.exhaustion.is_waiting() {
-            self.record_event(EventKind::WorkersAwaited { reason }, context);
+        let decision = (self.exhaustion).record_failure(&self.claim, reporter, &shortage, context);
+        let (keeps_files, event) = match decision {
+            Decision::End => return self.epochs.outcome = Some(Outcome::Exhausted(shortage)),
+            Decision::Wait => (false, EventKind::WorkersAwaited { reason: shortage }),
+            Decision::Retry { cause, keeps_files } => {
+                (keeps_files, EventKind::RunRepeated { shortage, cause })
+            }
+        };
+        self.claim.request_every_worker();
+        self.suspend_run(keeps_files, context);
+        self.record_event(event, context);
+    }
+
+    /// Repeats or ends a run that waits for missing workers, once that is decided.
+    pub fn poll_exhaustion(&mut self, context: &mut SchedulerContext) {
+        match self.exhaustion.poll_wait(context) {
+            Some((Decision::Retry { cause, .. }, shortage)) => {
+                self.record_event(EventKind::RunRepeated { shortage, cause }, context)
+            }
+            Some((_, shortage)) => self.epochs.outcome = Some(Outcome::Exhausted(shortage)),
+            None => {}
         }
     }
 
     /// Adopts the epoch in the log if all its members are still in it, or else starts a new one.
-    fn resume_run(&mut self, context: &mut Context) {
+    fn resume_run(&mut self, context: &mut SchedulerContext) {
         let Some((members, is_intact)) = find_resumed_members(&self.record, &self.epochs, context)
         else {
             return;
@@ -234,12 +270,17 @@ impl ActiveRun {
             self.epochs.fail_epoch(context.now, Duration::ZERO);
             self.epochs.has_waited_for_members = true;
         }
-        self.exhaustion.has_lost_member = true;
+        self.exhaustion.record_loss(false);
     }
 
     /// Starts the epoch after a failure. If most members are gone, it first waits for them to
     /// return, because the rest may lack the memory for their states.
-    fn restart_run(&mut self, failed_at: Duration, restart_at: Duration, context: &mut Context) {
+    fn restart_run(
+        &mut self,
+        failed_at: Duration,
+        restart_at: Duration,
+        context: &mut SchedulerContext,
+    ) {
         let (now, timeouts) = (context.now, context.get_timeouts());
         let connected_count = context.registry.list_connected_workers().len();
         let has_most_members = 2 * connected_count >= self.epochs.members.len();
@@ -248,8 +289,8 @@ impl ActiveRun {
         let has_stable_quorum = now >= context.quorum_changed_at + timeouts.heartbeat_interval;
         // The timeouts of workers that fell silent together expire up to an interval apart.
         let is_overdue = |worker: &WorkerId| {
-            let silent_time = now - context.registry.entries[&worker.node].last_received_at;
-            silent_time + 2 * timeouts.heartbeat_interval > timeouts.session
+            let entry = &context.registry.entries[&worker.node];
+            now > entry.last_received_at + entry.timeouts.overdue
         };
         let is_quiet = is_quiet && !self.epochs.survivors.iter().any(is_overdue);
         let is_ready = has_most_members && is_quiet && has_stable_quorum;
@@ -266,32 +307,79 @@ impl ActiveRun {
         {
             self.quarantine_worker(worker, EvictionCause::LinkFailure, context);
         }
+        (self.epochs.link_failures)
+            .retain_workers(|worker| context.registry.entries.contains_key(&worker.node));
+        self.enforce_max_width(context);
         let workers = &self.epochs.survivors | &self.claim.workers;
         if !workers.is_empty() {
             self.start_epoch(workers, context);
         }
     }
 
-    /// Adds the workers that the run was allotted, and lets the others hand over. That interrupts no recovery.
-    fn resize_run(&mut self, context: &mut Context) {
+    /// A run that needs the memory or the disks of its workers keeps them, whatever their turnover costs.
+    pub fn update_max_width(&mut self, context: &SchedulerContext) {
+        let max_width = context.turnover.get_max_width();
+        let Some(max_width) = max_width.filter(|_| !self.exhaustion.has_failed()) else {
+            self.claim.max_width = usize::MAX;
+            return;
+        };
+        let uses = (self.epochs.survivors.iter()).map(|&it| self.compute_resource_use(it, context));
+        self.claim.max_width = (max_width + context.workers.len())
+            .max((uses.sum::<f64>() / MAX_RESOURCE_USE).ceil() as usize)
+            .max(self.record.options.min_workers);
+    }
+
+    /// A run normally narrows by not replacing its losses. One that they have kept from any progress
+    /// cannot hand over either, so it drops members, and recomputes their states.
+    fn enforce_max_width(&mut self, context: &mut SchedulerContext) {
+        let is_starved =
+            (self.epochs.recovering_since).is_some_and(|it| context.now >= it + TURNOVER_WINDOW);
+        let max_width = self.claim.max_width;
+        if is_starved && self.epochs.survivors.len() / 2 >= max_width {
+            self.record_event(EventKind::WidthLimited { max_width }, context);
+            // The nodes of the cluster file have the lowest ids.
+            for worker in self.epochs.survivors.clone().into_iter().skip(max_width) {
+                self.evict_worker(worker, EvictionCause::WidthLimit, context);
+                self.assign_standby(worker, context);
+            }
+            self.claim.workers.clone_from(&self.epochs.survivors);
+        }
+    }
+
+    /// Returns the share of its memory or of its disk space that `worker` uses, whichever is higher.
+    fn compute_resource_use(&self, worker: WorkerId, context: &SchedulerContext) -> f64 {
+        let disk_use = (context.registry).compute_disk_use(worker, self.record.disk_limit);
+        disk_use.max(context.registry.compute_memory_use(worker))
+    }
+
+    /// Adds the workers that the run was allotted, and lets the others hand over.
+    fn resize_run(&mut self, context: &mut SchedulerContext) {
         let (now, member_count) = (context.now, self.epochs.members.len());
         let epoch_age = now - self.epochs.started_at;
-        let is_full = |&worker: &WorkerId| context.registry.compute_memory_use(worker) > 0.5;
-        let is_short_of_memory = self.claim.has_share && self.epochs.members.iter().any(is_full);
+        let is_full = |&it: &WorkerId| self.compute_resource_use(it, context) > MAX_RESOURCE_USE;
+        let is_short_of_space = self.claim.has_share && self.epochs.members.iter().any(is_full);
         (self.claim).update_demand(
             member_count,
             &self.status.progress,
             epoch_age,
-            is_short_of_memory,
+            is_short_of_space,
             now,
         );
         let newcomers = &self.claim.workers - &self.epochs.survivors;
-        (newcomers.iter()).for_each(|&worker| self.invite_worker(worker, context));
+        (newcomers.iter()).for_each(|&worker| self.request_compilation(worker, context));
         if self.epochs.recovering_since.is_some() {
+            // The survivors may have no room for the lost states. One join per failure cannot starve the recovery.
+            if is_short_of_space && self.epochs.has_failed && !self.epochs.has_replacements {
+                let joiners = self.resizing.take_replacements(&newcomers, now);
+                if !joiners.is_empty() {
+                    self.epochs.has_replacements = true;
+                    self.start_epoch(&self.epochs.survivors | &joiners, context);
+                }
+            }
             return;
         }
         let forecast = self.create_forecast(now);
-        let is_useful = |count| is_short_of_memory || forecast.is_join_profitable(count);
+        let is_useful = |count| is_short_of_space || forecast.is_join_profitable(count);
         let joiners =
             (self.resizing).take_joiners(&newcomers, member_count, is_useful, epoch_age, now);
         let Resizing {
@@ -317,7 +405,7 @@ impl ActiveRun {
         }
     }
 
-    fn start_epoch(&mut self, workers: BTreeSet<WorkerId>, context: &mut Context) {
+    fn start_epoch(&mut self, workers: BTreeSet<WorkerId>, context: &mut SchedulerContext) {
         let members = self.epochs.arrange_members(&workers);
         let ended_at = match self.epochs.phase {
             Phase::Failed { failed_at, .. } => failed_at,
@@ -333,6 +421,7 @@ impl ActiveRun {
         }
         let epoch = send_assignments(&self.record, &self.epochs, &members, context);
         let member_count = members.len();
+        (self.member_metrics).retain(|node, _| context.registry.entries.contains_key(node));
         self.holders.extend(workers);
         self.resizing.leaving.clear();
         self.resizing.handed_over.clear();
@@ -340,7 +429,7 @@ impl ActiveRun {
         self.count_epoch(EventKind::EpochStarted { member_count }, context);
     }
 
-    fn count_epoch(&mut self, event: EventKind, context: &mut Context) {
+    fn count_epoch(&mut self, event: EventKind, context: &mut SchedulerContext) {
         self.claim.restart_window(context.now);
         self.exhaustion.record_epoch(self.epochs.members.len());
         self.status.epoch_count += 1;
@@ -348,7 +437,7 @@ impl ActiveRun {
         self.record_event(event, context);
     }
 
-    pub fn record_event(&self, kind: EventKind, context: &mut Context) {
+    pub fn record_event(&self, kind: EventKind, context: &mut SchedulerContext) {
         context.record_event(Some(self.record.run), kind);
     }
 }

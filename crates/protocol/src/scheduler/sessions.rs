@@ -1,18 +1,19 @@
 //! What the sessions of workers mean for their runs.
 
-use super::context::{Context, SchedulerOutput};
+use super::context::{SchedulerContext, SchedulerOutput};
 use super::epochs::Phase;
-use super::run::Runs;
-use super::substitutes::is_substitute_needed;
-use crate::message::{Heartbeat, Hello, LeaderMessage, Role, RunEpoch, WorkerId};
+use super::fallback_workers::is_fallback_needed;
+use super::run::{ActiveRun, Runs};
+use crate::Timeouts;
+use crate::message::{Heartbeat, Hello, LeaderMessage, Role, WorkerId};
 use crate::status::{EvictionCause, WorkerMetrics};
 
-pub fn connect_worker(runs: &mut Runs, context: &mut Context, hello: Hello) {
+pub fn connect_worker(runs: &mut Runs, context: &mut SchedulerContext, hello: Hello) {
     let worker = hello.peer.id;
     let previous = (context.registry.entries.get(&worker.node)).map(|entry| entry.hello.peer.id);
     // A session without acknowledgments times out, and the coordinator then asks again.
     if context.coordinators.contains(&worker.node)
-        && !is_substitute_needed(runs, context, worker.node)
+        && !is_fallback_needed(runs, context, worker.node)
     {
         if let Some(previous) = previous {
             disconnect_worker(runs, context, previous, EvictionCause::ConnectionClosed);
@@ -24,8 +25,7 @@ pub fn connect_worker(runs: &mut Runs, context: &mut Context, hello: Hello) {
     }
     let mut is_evicted = false;
     for run in runs.values_mut() {
-        let RunEpoch { run: id, epoch } = run.epochs.run_epoch;
-        let is_in_epoch = hello.runs.get(&id) == Some(&Some(epoch));
+        let is_in_epoch = hello.runs.get(&run.record.run) == Some(&Some(run.epochs.run_epoch));
         if let Some(previous) = previous.filter(|&previous| previous != worker || !is_in_epoch) {
             is_evicted |= run.evict_worker(previous, EvictionCause::ConnectionClosed, context);
             run.holders.remove(&previous);
@@ -41,7 +41,7 @@ pub fn connect_worker(runs: &mut Runs, context: &mut Context, hello: Hello) {
         };
         run.holders.insert(worker);
         let is_member = run.epochs.survivors.contains(&worker)
-            || run.epochs.phase == Phase::Resuming && epoch == Some(run.epochs.run_epoch.epoch);
+            || run.epochs.phase == Phase::Resuming && epoch == Some(run.epochs.run_epoch);
         if epoch.is_some() && !is_member {
             run.assign_standby(worker, context);
         }
@@ -51,7 +51,7 @@ pub fn connect_worker(runs: &mut Runs, context: &mut Context, hello: Hello) {
 
 pub fn close_session(
     runs: &mut Runs,
-    context: &mut Context,
+    context: &mut SchedulerContext,
     worker: WorkerId,
     cause: EvictionCause,
 ) {
@@ -61,15 +61,18 @@ pub fn close_session(
 
 pub fn disconnect_worker(
     runs: &mut Runs,
-    context: &mut Context,
+    context: &mut SchedulerContext,
     worker: WorkerId,
     cause: EvictionCause,
 ) {
     let Some(entry) = context.registry.find_connected(worker) else {
         return;
     };
-    entry.is_connected = false;
-    context.registry.changed_at = context.now;
+    if entry.is_token_worker() {
+        let is_silent = cause == EvictionCause::HeartbeatTimeout;
+        let detection_time = (context.now - entry.last_received_at) * is_silent.into();
+        context.turnover.record_loss(detection_time);
+    }
     let mut is_evicted = false;
     for run in runs.values_mut() {
         is_evicted |= run.evict_worker(worker, cause, context);
@@ -78,11 +81,43 @@ pub fn disconnect_worker(
     if is_evicted {
         context.registry.record_eviction(worker, cause, context.now);
     }
+    context.registry.disconnect_worker(worker, context.now);
+}
+
+/// A worker keeps the heartbeat interval that it was last told, although the worker count has fallen.
+pub fn close_silent_sessions(runs: &mut Runs, context: &mut SchedulerContext) {
+    let (now, timeout) = (context.now, context.get_timeouts().session);
+    for worker in context.registry.list_workers(|entry| {
+        entry.is_connected && now >= entry.last_received_at + timeout.max(entry.timeouts.session)
+    }) {
+        close_session(runs, context, worker, EvictionCause::HeartbeatTimeout);
+    }
+}
+
+/// Takes the workers that are about to exit out of their shares, so that they hand over, and closes the
+/// sessions of those that have nothing to hand over, or nobody to hand it to.
+pub fn release_leaving_workers(runs: &mut Runs, context: &mut SchedulerContext) {
+    let leaving = (context.registry).list_workers(|entry| entry.is_connected && entry.is_leaving);
+    for run in runs.values_mut() {
+        (leaving.iter()).for_each(|&worker| run.claim.remove_worker(worker));
+    }
+    for worker in leaving {
+        let awaits_handover = |run: &ActiveRun| {
+            let epochs = &run.epochs;
+            epochs.phase == Phase::Running
+                && epochs.outcome.is_none()
+                && epochs.survivors.contains(&worker)
+                && !epochs.survivors.is_disjoint(&run.claim.workers)
+        };
+        if !runs.values().any(awaits_handover) {
+            close_session(runs, context, worker, EvictionCause::Shutdown);
+        }
+    }
 }
 
 pub fn receive_heartbeat(
     runs: &mut Runs,
-    context: &mut Context,
+    context: &mut SchedulerContext,
     worker: WorkerId,
     heartbeat: Heartbeat,
 ) {
@@ -97,7 +132,8 @@ pub fn receive_heartbeat(
     (context.outputs).push(SchedulerOutput::Send(worker, acknowledgment));
     (entry.last_received_at, entry.metrics.cpu_time) = (now, heartbeat.cpu_time);
     entry.metrics.round_trip_time = heartbeat.round_trip_time;
-    entry.memory_bytes = 0;
+    entry.timeouts = Timeouts::for_worker_count(worker_count);
+    (entry.memory_bytes, entry.disk_bytes) = (0, 0);
     // The oldest run is last, so that its counters represent the worker.
     for sample in heartbeat.runs.into_iter().rev() {
         entry.metrics = WorkerMetrics {
@@ -106,7 +142,9 @@ pub fn receive_heartbeat(
             ..sample.metrics
         };
         entry.memory_bytes = entry.memory_bytes.max(entry.metrics.memory_bytes);
-        let Some(run) = runs.get_mut(&sample.run_epoch.run) else {
+        entry.disk_bytes = entry.disk_bytes.saturating_add(entry.metrics.disk_bytes);
+        let run = runs.get_mut(&sample.run_epoch.run);
+        let Some(run) = run.filter(|run| run.record.checksum == sample.run_epoch.checksum) else {
             continue;
         };
         if entry.hello.runs.contains_key(&sample.run_epoch.run) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::claim::Class;
-use super::context::Context;
+use super::context::SchedulerContext;
 use super::epochs::Phase;
 use super::queue::list_queue;
 use super::run::Runs;
@@ -44,7 +44,7 @@ pub fn measure_loads(runs: &Runs) -> BTreeMap<NodeId, Load> {
 }
 
 /// Returns the runs that were given a host.
-pub fn assign_small_runs(runs: &mut Runs, context: &mut Context) -> Vec<RunId> {
+pub fn assign_small_runs(runs: &mut Runs, context: &mut SchedulerContext) -> Vec<RunId> {
     let mut loads = measure_loads(runs);
     let count_vacancies = |worker: &WorkerId, load: Load| {
         let small_run_limit = context

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::claim::Class;
-use super::context::Context;
+use super::context::SchedulerContext;
 use super::queue::list_queue;
 use super::run::{ActiveRun, Runs};
 use crate::status::{Event, LiveStatus, RunStatus, WorkerMetrics, WorkerState, WorkerStatus};
@@ -32,7 +32,7 @@ pub fn describe_run(run: &ActiveRun, now: Duration) -> RunStatus {
 /// With `selected`, the status has only that run, its members and its events.
 pub fn create_status(
     runs: &Runs,
-    context: &Context,
+    context: &SchedulerContext,
     now: Duration,
     selected: Option<RunId>,
 ) -> LiveStatus {
@@ -61,6 +61,7 @@ pub fn create_status(
                 return None;
             }
             _ if !entry.is_connected => WorkerState::Disconnected,
+            _ if entry.is_leaving => WorkerState::Leaving,
             Some(_) => WorkerState::Active,
             None if entry.is_eligible(now) => WorkerState::Idle,
             None => WorkerState::Quarantined,
@@ -71,6 +72,7 @@ pub fn create_status(
         Some(WorkerStatus {
             node: peer.id.node,
             address: peer.address.clone(),
+            token: entry.hello.token.clone(),
             state,
             runs: runs.unwrap_or_default(),
             thread_count: entry.hello.thread_count,
@@ -101,7 +103,7 @@ pub fn create_status(
 }
 
 /// Small runs start before large ones. Those that wait for workers to connect are last.
-fn list_waiting_runs(runs: &Runs, context: &Context) -> Vec<RunId> {
+fn list_waiting_runs(runs: &Runs, context: &SchedulerContext) -> Vec<RunId> {
     let mut queue = list_queue(runs, context, |class| class == Class::Small);
     queue.extend(list_queue(runs, context, |class| class != Class::Small));
     let is_deferred = |run: &&ActiveRun| {

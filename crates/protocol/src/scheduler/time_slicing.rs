@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::context::Context;
+use super::context::SchedulerContext;
 use super::run::{ActiveRun, Runs};
 use super::shares::compute_weight;
 use super::small_runs::Load;
@@ -33,7 +33,7 @@ pub fn rotate_time_sliced_runs(
     runs: &mut Runs,
     mut ids: Vec<RunId>,
     loads: &BTreeMap<NodeId, Load>,
-    context: &mut Context,
+    context: &mut SchedulerContext,
 ) {
     let now = context.now;
     ids.retain(|id| {

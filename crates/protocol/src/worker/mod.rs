@@ -61,6 +61,7 @@ impl WorkerMachine {
                 thread_count,
                 memory_limit,
                 runs: BTreeMap::new(),
+                token: None,
             },
             now: Duration::ZERO,
             cpu_time: Duration::ZERO,
@@ -136,15 +137,8 @@ impl WorkerMachine {
         let worker_counts = (self.iterate_members()).map(|member| member.assignment.worker_count);
         self.session = Some(Session::new(worker_counts.max().unwrap_or(0), now));
         // A new leader must not adopt an epoch of whose hand-over it does not know.
-        let get_epoch = |slot: &RunSlot| {
-            Some(
-                slot.member
-                    .as_ref()
-                    .filter(|member| !member.is_leaving)?
-                    .run_epoch
-                    .epoch,
-            )
-        };
+        let get_epoch =
+            |slot: &RunSlot| Some(slot.member.as_ref().filter(|it| !it.is_leaving)?.run_epoch);
         let runs = (self.slots.iter()).map(|(&run, slot)| (run, get_epoch(slot)));
         let hello = Hello {
             runs: runs.collect(),
@@ -153,6 +147,26 @@ impl WorkerMachine {
         (self.outputs).push(WorkerOutput::SendToLeader(WorkerMessage::Hello(hello)));
         self.send_heartbeat();
         (self.slots.values_mut()).for_each(RunSlot::report_to_new_session);
+    }
+
+    /// Sets the address that later sessions announce.
+    pub fn set_address(&mut self, address: String) {
+        self.hello.peer.address = address;
+    }
+
+    /// Returns the epoch of the last directive. No leader of an earlier term can direct this worker.
+    pub fn get_last_epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Leaves every epoch, and accepts directives of any term again. For a leader that has a quorum
+    /// although its term is earlier than [`Self::get_last_epoch`], so that the log was rolled back.
+    pub fn reset_epochs(&mut self) {
+        self.epoch = 0;
+        self.early_envelopes.clear();
+        (self.slots.values_mut())
+            .for_each(|slot| slot.assume_role(0, Role::Release { keeps_files: true }));
+        self.outputs.push(WorkerOutput::SetPeers(Vec::new()));
     }
 
     /// Epochs continue without a session, so a leader change costs no progress.
@@ -187,14 +201,14 @@ impl WorkerMachine {
 
     pub fn handle_envelope(&mut self, now: Duration, peer: WorkerId, envelope: Envelope) {
         self.advance_time(now);
-        let RunEpoch { run, epoch } = envelope.run_epoch;
+        let RunEpoch { run, epoch, .. } = envelope.run_epoch;
         if epoch > self.epoch {
             (self.early_envelopes)
                 .retain(|(_, early)| early.run_epoch.run != run || early.run_epoch.epoch >= epoch);
             self.early_envelopes.push((peer, envelope));
         } else if let Some(slot) = self.slots.get_mut(&run)
             && let Some(member) = &mut slot.member
-            && member.run_epoch.epoch == epoch
+            && member.run_epoch == envelope.run_epoch
             && let Some(link) = member.links.find_link(peer)
         {
             member.receive_envelope(link, envelope, &mut slot.effects);

@@ -112,7 +112,11 @@ mod tests {
             reporter.record_round(RoundCost::default(), progress.clone(), Duration::ZERO);
             let empty_update = copy_ledger_suffix(&ledger, logged_count);
             reporter.record_levels(&empty_update).unwrap();
-            let run_epoch = RunEpoch { run: 1, epoch: 1 };
+            let run_epoch = RunEpoch {
+                run: 1,
+                checksum: 0,
+                epoch: 1,
+            };
             reporter.take_update(run_epoch, progress).has_new_level
         })
     }

@@ -60,9 +60,13 @@ impl RunSlot {
         self.spec = spec;
         match role {
             Role::Member(assignment) => {
-                let run = self.run;
+                let (run, checksum) = (self.run, assignment.checksum);
                 self.member = Some(EpochMember::new(
-                    RunEpoch { run, epoch },
+                    RunEpoch {
+                        run,
+                        checksum,
+                        epoch,
+                    },
                     assignment,
                     &self.effects,
                 ));
@@ -144,6 +148,8 @@ impl RunSlot {
                 self.search = Some(search);
                 self.report_preparation();
             }
+            // After `reset_epochs`, the epoch of an obsolete search may be that of the new member.
+            WorkResult::Stepped(..) if self.pending_release.is_some() => {}
             WorkResult::Stepped(run_epoch, result) => {
                 if let Some(member) = find_member(&mut self.member, run_epoch) {
                     match result.and_then(|result| member.complete_step(result, &self.effects)) {
@@ -163,7 +169,9 @@ impl RunSlot {
         destination: usize,
         batch: Vec<u8>,
     ) -> Result<(), BatchRefusal> {
-        let member = find_member(&mut self.member, run_epoch).ok_or(BatchRefusal::EpochEnded)?;
+        let member = find_member(&mut self.member, run_epoch)
+            .filter(|_| self.pending_release.is_none())
+            .ok_or(BatchRefusal::EpochEnded)?;
         if !member.has_capacity() {
             return Err(BatchRefusal::NoCredit(batch));
         }

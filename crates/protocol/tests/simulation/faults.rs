@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use fleetcheck_protocol::message::WorkerMessage;
 use rand::seq::IndexedRandom;
 
-use crate::network::{Endpoint, Host, Partition};
+use crate::network::{Endpoint, Frame, Host, Partition};
 use crate::world::{Event, World};
 
 /// A deliberate bug, to show that the checks can fail.
@@ -40,6 +41,10 @@ pub enum Fault {
     Start {
         host: Host,
         disk_fault: Option<DiskFault>,
+    },
+    /// SIGTERM: the process tells the leader, and ends with its session.
+    Terminate {
+        host: Host,
     },
     Pause {
         host: Host,
@@ -100,6 +105,15 @@ impl World {
                 }
                 if self.processes[host].is_none() {
                     self.start_process(host);
+                }
+            }
+            Fault::Terminate { host } => {
+                if let Some(process) = &mut self.processes[host] {
+                    process.is_leaving = true;
+                    if let (id, Some(session)) = (process.id, process.session) {
+                        let frame = Frame::FromWorker(WorkerMessage::Leaving);
+                        self.send_frame((Endpoint::Worker(id), session), frame);
+                    }
                 }
             }
             Fault::Pause { host, duration } => self.hosts[host].paused_until = self.now + duration,

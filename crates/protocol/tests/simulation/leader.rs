@@ -8,7 +8,7 @@ use fleetcheck_protocol::{ClusterOptions, LogProposal, NodeId, RunId, Scheduler,
 use rand::Rng;
 
 use crate::faults::PlantedFault;
-use crate::network::{Channel, Endpoint, Frame};
+use crate::network::{Channel, Endpoint, Frame, is_token_worker};
 use crate::world::{Event, LoggedRun, World};
 
 pub struct Leader {
@@ -29,7 +29,7 @@ impl World {
         let now = self.read_clock(self.find_leader_host(term));
         let runs = self.runs.values().filter(|run| run.saved_outcome.is_none());
         let mut scheduler = Scheduler::new(now, term, runs.map(|run| run.record.clone()).collect());
-        let workers = (0..).take(self.scenario.worker_count).collect();
+        let workers = (0..).take(self.scenario.count_file_workers()).collect();
         scheduler.set_nodes(workers, Default::default());
         self.leaders.insert(
             term,
@@ -64,13 +64,14 @@ impl World {
         term: u64,
         session: u64,
         sender: Endpoint,
-        frame: Frame,
+        mut frame: Frame,
     ) -> bool {
         let (Some(leader), Endpoint::Worker(worker)) = (self.leaders.get_mut(&term), sender) else {
             return false;
         };
         self.leader_message_count += 1;
-        if let Frame::FromWorker(WorkerMessage::Hello(_)) = frame {
+        if let Frame::FromWorker(WorkerMessage::Hello(hello)) = &mut frame {
+            hello.token = is_token_worker(worker).then(String::new);
             leader.sessions.insert(worker.node, (worker, session));
         }
         if leader.sessions.get(&worker.node) != Some(&(worker, session)) {

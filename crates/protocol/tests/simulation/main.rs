@@ -17,4 +17,5 @@ mod planted_tests;
 mod process;
 mod random_tests;
 mod synthetic;
+mod turnover_tests;
 mod world;

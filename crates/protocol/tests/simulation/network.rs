@@ -7,6 +7,15 @@ use fleetcheck_protocol::message::{Envelope, Item, LeaderMessage, WorkerId, Work
 /// Worker hosts are numbered by node id, and coordinator hosts follow them.
 pub type Host = usize;
 
+/// Each process of a token worker has another node id, whose low half is its host.
+pub fn get_host(worker: WorkerId) -> Host {
+    worker.node as u32 as Host
+}
+
+pub fn is_token_worker(worker: WorkerId) -> bool {
+    worker.node > u32::MAX.into()
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Endpoint {
     Worker(WorkerId),

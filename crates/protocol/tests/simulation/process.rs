@@ -16,8 +16,8 @@ use fleetcheck_protocol::{
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::faults::{DiskFault, PlantedFault};
-use crate::network::{Endpoint, Frame, Host};
+use crate::faults::{DiskFault, Fault, PlantedFault};
+use crate::network::{Endpoint, Frame, Host, get_host};
 use crate::world::{Event, World};
 
 /// What the workers of a scenario search.
@@ -68,6 +68,7 @@ pub struct Process {
     pub machine: WorkerMachine,
     pub session: Option<Endpoint>,
     pub peers: Vec<WorkerId>,
+    pub is_leaving: bool,
     searches: RefCell<BTreeMap<RunId, Arc<dyn SimulatedSearch>>>,
     tasks: BTreeMap<RunId, RunningTask>,
     next_tick_at: Duration,
@@ -90,7 +91,7 @@ impl Backend for ProcessBackend<'_> {
         let scenario = &self.0.scenario;
         let search = scenario
             .get_workload(run)
-            .create_search(self.1.id.node as usize, scenario.planted_fault);
+            .create_search(get_host(self.1.id), scenario.planted_fault);
         self.1.searches.borrow_mut().insert(run, search.clone());
         Ok(search)
     }
@@ -99,6 +100,7 @@ impl Backend for ProcessBackend<'_> {
         let scenario = &self.0.scenario;
         let may_be_removed = scenario.mutation_period.is_some()
             || !scenario.other_runs.is_empty()
+            || self.1.is_leaving
             || scenario.workload.can_exhaust_memory();
         assert!(
             may_be_removed || self.0.runs[&run].saved_outcome.is_some(),
@@ -134,9 +136,11 @@ fn drop_stolen_chunks(envelope: &mut Envelope) {
 
 impl World {
     pub fn start_process(&mut self, host: Host) {
+        let incarnation = self.allocate_id();
+        let is_token_worker = host >= self.scenario.count_file_workers();
         let id = WorkerId {
-            node: host as u64,
-            incarnation: self.allocate_id(),
+            node: host as u64 + (incarnation << 32) * u64::from(is_token_worker),
+            incarnation,
         };
         self.processes[host] = Some(Process {
             id,
@@ -151,6 +155,7 @@ impl World {
             ),
             session: None,
             peers: Vec::new(),
+            is_leaving: false,
             searches: RefCell::default(),
             tasks: BTreeMap::new(),
             next_tick_at: self.now,
@@ -169,7 +174,7 @@ impl World {
         worker: WorkerId,
         input: impl FnOnce(&mut Self, &mut Process, Duration),
     ) -> bool {
-        let host = worker.node as usize;
+        let host = get_host(worker);
         let Some(mut process) = self.processes[host].take_if(|process| process.id == worker) else {
             return false;
         };
@@ -195,7 +200,7 @@ impl World {
         match output {
             // A mutated directive may name a node that does not exist.
             WorkerOutput::SendToPeer(peer, _) | WorkerOutput::CloseLink(peer)
-                if peer.node >= self.processes.len() as u64 => {}
+                if get_host(peer) >= self.processes.len() => {}
             WorkerOutput::SendToPeer(peer, envelope) => {
                 self.send_frame((local, Endpoint::Worker(peer)), Frame::Peer(envelope))
             }
@@ -226,7 +231,7 @@ impl World {
             }
             process.next_tick_at = Duration::MAX;
             // Tasks are charged when they start, so the part that lies ahead does not count yet.
-            let slowdown = 1 + world.hosts[worker.node as usize].extra_compute_factor;
+            let slowdown = 1 + world.hosts[get_host(worker)].extra_compute_factor;
             let cpu_time = (process.cpu_time)
                 .saturating_sub(process.busy_until.saturating_sub(world.now) / slowdown);
             process.machine.handle_tick(now, cpu_time);
@@ -241,12 +246,19 @@ impl World {
 
     /// Opens a session with the current leader, if the process hears from it and has none.
     fn follow_leader(&mut self, process: &mut Process, now: Duration) {
-        let (term, host) = (self.term, process.id.node as usize);
+        let (term, host) = (self.term, get_host(process.id));
         let leader_host = self.find_leader_host(term);
         let is_following = matches!(process.session, Some(Endpoint::Leader { term: current, .. }) if current == term);
         let is_reachable = !self.network.is_blocked(leader_host, host)
             && !self.network.is_blocked(host, leader_host);
-        if !is_following && is_reachable && self.leaders.contains_key(&term) {
+        if !is_following && process.is_leaving {
+            let is_power_loss = false;
+            let crash = Fault::Crash {
+                host,
+                is_power_loss,
+            };
+            self.schedule_event(Duration::ZERO, Event::Inject(crash));
+        } else if !is_following && is_reachable && self.leaders.contains_key(&term) {
             self.close_session(process);
             process.session = Some(Endpoint::Leader {
                 term,
@@ -319,7 +331,7 @@ impl World {
             .filter(|task| !task.is_blocked)
             .count();
         let factor =
-            task_count as u32 * (1 + self.hosts[process.id.node as usize].extra_compute_factor);
+            task_count as u32 * (1 + self.hosts[get_host(process.id)].extra_compute_factor);
         let duration = (self.scenario.unit_time * unit_count * factor)
             .mul_f64(self.random.random_range(0.8..1.2));
         process.cpu_time += duration / factor.max(1);

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::faults::{Fault, PlantedFault};
 use crate::leader::Leader;
-use crate::network::{Channel, Endpoint, Frame, Host, Network};
+use crate::network::{Channel, Endpoint, Frame, Host, Network, get_host};
 use crate::process::{Process, Workload};
 
 pub const COORDINATOR_COUNT: usize = 3;
@@ -23,6 +23,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 pub struct Scenario {
     pub seed: u64,
     pub worker_count: usize,
+    /// The last of the workers.
+    pub token_worker_count: usize,
     pub options: ClusterOptions,
     pub workload: Rc<dyn Workload>,
     /// The runs from id 2 on.
@@ -55,6 +57,10 @@ pub struct LoggedRun {
 }
 
 impl Scenario {
+    pub fn count_file_workers(&self) -> usize {
+        self.worker_count - self.token_worker_count
+    }
+
     pub fn get_workload(&self, run: RunId) -> &dyn Workload {
         let other = run
             .checked_sub(2)
@@ -66,6 +72,7 @@ impl Scenario {
         Self {
             seed: 0,
             worker_count,
+            token_worker_count: 0,
             options: ClusterOptions {
                 min_workers: worker_count,
                 ..ClusterOptions::default()
@@ -204,7 +211,7 @@ impl World {
 
     fn find_host(&self, endpoint: Endpoint) -> Host {
         match endpoint {
-            Endpoint::Worker(worker) => worker.node as usize,
+            Endpoint::Worker(worker) => get_host(worker),
             Endpoint::Leader { term, .. } => self.find_leader_host(term),
         }
     }
@@ -238,9 +245,7 @@ impl World {
     fn handle_event(&mut self, event: Event) {
         let host = match event {
             Event::Deliver((_, receiver)) => Some(self.find_host(receiver)),
-            Event::WorkerTick(worker, _) | Event::ContinueTask(worker, _) => {
-                Some(worker.node as usize)
-            }
+            Event::WorkerTick(worker, _) | Event::ContinueTask(worker, _) => Some(get_host(worker)),
             Event::LeaderTick { term } | Event::Commit { term, .. } => {
                 Some(self.find_leader_host(term))
             }

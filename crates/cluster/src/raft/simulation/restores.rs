@@ -8,6 +8,7 @@ use fleetcheck_job::RunSpec;
 use fleetcheck_testkit::seeds::check_seeds;
 
 use super::{World, count_voters, create_node, format_host};
+use crate::NodeId;
 use crate::config::{CLUSTER_FILE_NAME, ClusterConfig, Role, VoterPolicy};
 use crate::generation::RestoreId;
 use crate::log::{Command, Submission};
@@ -15,8 +16,6 @@ use crate::raft::backup::get_marker_path;
 use crate::raft::import::list_markers;
 use crate::raft::membership::MembershipEdit;
 use crate::raft::state_machine::read_snapshot;
-use crate::raft::{SessionTerm, WorkerLineage};
-use crate::{NodeId, RunId};
 
 impl World {
     /// Stops the clients, and waits until every node holds all entries.
@@ -328,46 +327,6 @@ fn one_current_worker_ends_the_leader_of_a_restored_image() {
         !world.observations.borrow().members[&0].is_leader(),
         "the restored image still leads"
     );
-}
-
-#[test]
-fn a_leader_refuses_a_worker_whose_term_or_run_a_restore_has_discarded() {
-    fn verify_lineage(
-        world: &mut World,
-        last_term: Option<SessionTerm>,
-        last_run: Option<RunId>,
-    ) -> Option<SessionTerm> {
-        let lineage = WorkerLineage {
-            last_term,
-            last_run,
-        };
-        world.run_on_leader(async move |leader| leader.verify_lineage(lineage).await.unwrap())
-    }
-    let mut world = World::with_nodes(3, VoterPolicy::All);
-    world.wait_for_recovery();
-    world.pause_clients();
-    let kept_term = verify_lineage(&mut world, None, None);
-    let kept_run = world.run_on_leader(async |leader| leader.watch_state().borrow().last_run_id);
-    let (backup, acknowledged) = (
-        world.copy_log(0),
-        world.observations.borrow().acknowledged.clone(),
-    );
-    world.resume_clients();
-    world.restart_all_nodes();
-    world.wait_for_recovery();
-    let lost_term = verify_lineage(&mut world, kept_term, Some(kept_run + 1));
-    assert!(lost_term.is_some() && lost_term != kept_term);
-
-    world.pause_clients();
-    world.observations.borrow_mut().acknowledged = acknowledged;
-    world.restore_backup(0, backup, Duration::ZERO);
-    world.resume_clients();
-    assert!(verify_lineage(&mut world, kept_term, Some(kept_run)).is_some());
-    assert_eq!(
-        verify_lineage(&mut world, kept_term, Some(kept_run + 1)),
-        None
-    );
-    assert_eq!(verify_lineage(&mut world, lost_term, None), None);
 }
 
 /// Every node keeps its marker file, so the log records no restore, as in an earlier release.

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use fleetcheck_cluster::NodeId;
 use fleetcheck_cluster::api::{ClusterStatus, MemberStatus};
 use fleetcheck_protocol::status::{WorkerState, WorkerStatus};
 use indicatif::HumanBytes;
@@ -17,10 +18,12 @@ pub fn render_health(status: &ClusterStatus) -> Markup {
     let down_members = (status.members.iter()).filter(|member| !member.is_up);
     let down_names = down_members.map(format_name).collect_vec();
     let (leader, member_count) = (&status.leader, status.members.len());
+    let token_worker_count = status.live.iterate_token_workers().count();
     html! {
         p #health {
             (member_count - down_names.len()) " of " (member_count) " nodes are up. Node "
             (leader.node_id) " at " (leader.address) " leads in term " (leader.term) "."
+            @if token_worker_count > 0 { " Token workers: " (token_worker_count) "." }
             @if !down_names.is_empty() { " " b.failure { "Down: " (down_names.join(", ")) "." } }
         }
     }
@@ -51,10 +54,14 @@ pub fn render_nodes(status: &ClusterStatus, outage: Option<&Outage>) -> Markup {
                 @for member in &status.members {
                     @if let Some(outage) = outage {
                         @let is_up = outage.silent_nodes.iter().all(|(id, _)| *id != member.node_id);
-                        (render_node(&MemberStatus { is_up, ..member.clone() }, None))
+                        (render_member(&MemberStatus { is_up, ..member.clone() }, None))
                     } @else {
-                        (render_node(member, workers.get(&member.node_id).copied()))
+                        (render_member(member, workers.get(&member.node_id).copied()))
                     }
+                }
+                @for worker in status.live.iterate_token_workers().filter(|_| outage.is_none()) {
+                    @let name = format!("token worker {}", worker.node);
+                    (render_node(worker.node, &name, &worker.address, true, Some(worker)))
                 }
             }
         }
@@ -65,20 +72,31 @@ fn format_name(member: &MemberStatus) -> String {
     format!("{} {}", member.role, member.node_id)
 }
 
-fn render_node(member: &MemberStatus, worker: Option<&WorkerStatus>) -> Markup {
-    let worker = worker.filter(|_| member.is_up);
+fn render_member(member: &MemberStatus, worker: Option<&WorkerStatus>) -> Markup {
+    let (name, worker) = (format_name(member), worker.filter(|_| member.is_up));
+    render_node(member.node_id, &name, &member.address, member.is_up, worker)
+}
+
+fn render_node(
+    id: NodeId,
+    name: &str,
+    address: &str,
+    is_up: bool,
+    worker: Option<&WorkerStatus>,
+) -> Markup {
     let (class, state) = match worker.map(|worker| worker.state) {
-        None if member.is_up => ("muted", "up"),
+        None if is_up => ("muted", "up"),
         None => ("failure", "down"),
         Some(WorkerState::Idle) => ("muted", "idle"),
         Some(WorkerState::Active) => ("success", "active"),
         Some(WorkerState::Quarantined) => ("warning", "quarantined"),
+        Some(WorkerState::Leaving) => ("warning", "leaving"),
         Some(WorkerState::Disconnected) => ("failure", "disconnected"),
     };
     html! {
-        div.node id={ "node-" (member.node_id) } {
-            b { (format_name(member)) } " " span class=(class) { (state) }
-            div.muted { (member.address) }
+        div.node id={ "node-" (id) } {
+            b { (name) } " " span class=(class) { (state) }
+            div.muted { (address) }
             @if let Some(worker) = worker.filter(|worker| worker.state != WorkerState::Disconnected) {
                 div { "memory " (HumanBytes(worker.metrics.memory_bytes)) }
                 (render_bar(worker.metrics.memory_bytes, worker.memory_limit))

@@ -1,11 +1,11 @@
 //! The scheduler of one term, with its sessions.
 
 use std::collections::{HashMap, HashSet};
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
-use fleetcheck_protocol::message::{LeaderMessage, WorkerId, WorkerMessage};
+use fleetcheck_protocol::message::{Hello, WorkerId, WorkerMessage};
 use fleetcheck_protocol::status::LiveStatus;
 use fleetcheck_protocol::{self as protocol, Epoch, LogProposal, SchedulerOutput, StallFreeClock};
 use futures::StreamExt;
@@ -15,18 +15,18 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::records::{RecordCache, create_command};
-use super::{HELLO_TIMEOUT, list_nodes_by_role};
+use super::roles::list_nodes_by_role;
 use crate::log::{Command, Leader, Outcome, ProposeError};
-use crate::net::{
-    FrameReader, FrameWriter, MessageSender, Stream, create_message_queue, split_into_frames,
-};
-use crate::raft::{Generations, LogMember};
-use crate::wire::MAX_FRAME_BYTES;
+use crate::net::{FrameReader, FrameWriter, MessageSender, PeerKind, create_message_queue};
+use crate::raft::LogMember;
+use crate::session_messages::{LogStatus, SessionAccepted, SessionMessage, TOKEN_WORKER_IDS};
 use crate::{NodeId, RunId};
 
+/// How long a new session waits for each of its first messages, and for this node to become the leader.
+pub const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const NODE_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 
-pub struct Term {
+pub struct LeaderScheduler {
     log: Arc<LogMember>,
     started_at: Instant,
     /// The runs that had an epoch when this term began.
@@ -43,6 +43,7 @@ struct State {
     last_generation: u64,
     /// The epochs whose outcome is being committed.
     ending_epochs: HashSet<Epoch>,
+    log_status: LogStatus,
     has_ended: bool,
 }
 
@@ -50,10 +51,21 @@ struct Session {
     worker: WorkerId,
     /// Distinguishes successive sessions of one node.
     generation: u64,
-    sender: MessageSender<LeaderMessage>,
+    sender: MessageSender<SessionMessage>,
 }
 
-impl Term {
+impl State {
+    fn publish_log_status(&mut self, status: LogStatus) {
+        if self.log_status != status {
+            for session in self.sessions.values() {
+                (session.sender).send_message(SessionMessage::LogStatus(status.clone()));
+            }
+            self.log_status = status;
+        }
+    }
+}
+
+impl LeaderScheduler {
     pub fn new(
         log: Arc<LogMember>,
         term: u64,
@@ -72,6 +84,7 @@ impl Term {
             sessions: HashMap::new(),
             last_generation: 0,
             ending_epochs: HashSet::new(),
+            log_status: LogStatus::default(),
             has_ended: false,
         };
         Self {
@@ -130,45 +143,58 @@ impl Term {
                     if current.as_ref().is_some_and(|current| current != leader) {
                         return;
                     }
-                    self.handle_input(|state, now| state.machine.set_quorum(now, current.is_some()));
+                    let has_quorum = current.is_some();
+                    self.handle_input(|state, now| {
+                        state.machine.set_quorum(now, has_quorum);
+                        state.publish_log_status(LogStatus { has_quorum });
+                    });
                 }
             }
         }
     }
 
-    /// Refuses a worker of another history, which repeats run ids and epochs. The leader of that
-    /// history may have had the same address.
-    async fn receive_first_message(
+    /// Returns the `Hello` of a worker whose last directive had `last_epoch`.
+    async fn accept_worker(
         &self,
-        reader: &mut FrameReader,
-        writer: &mut FrameWriter,
-    ) -> anyhow::Result<WorkerMessage> {
-        let (generations, lineage): (Generations, _) = reader.receive_message().await?;
-        let own = self.log.get_generations();
-        ensure!(
-            !own.is_outdated_by(&generations) && !generations.is_outdated_by(&own),
-            "the worker has other generations: {generations:?}"
-        );
-        let term = self.log.verify_lineage(lineage).await?;
-        writer.send_message(&term).await?;
-        ensure!(term.is_some(), "the log lacks {lineage:?}");
-        Ok(reader.receive_message().await?)
+        (reader, writer): &mut (FrameReader, FrameWriter),
+        last_epoch: Epoch,
+        peer_kind: PeerKind,
+    ) -> io::Result<Hello> {
+        let is_rolled_back = last_epoch > self.state.lock().machine.get_last_epoch();
+        if is_rolled_back {
+            // More likely, this leader has been deposed.
+            (self.log.confirm_leadership().await).map_err(io::Error::other)?;
+        }
+        (writer.send_message(&SessionAccepted { is_rolled_back })).await?;
+        let token = match peer_kind {
+            PeerKind::Token(id) => Some(id.to_string()),
+            _ => None,
+        };
+        match reader.receive_message().await? {
+            WorkerMessage::Hello(hello)
+                if TOKEN_WORKER_IDS.contains(&hello.peer.id.node) == token.is_some() =>
+            {
+                Ok(Hello { token, ..hello })
+            }
+            _ => Err(io::Error::other(
+                "the session did not start with a hello message that fits its credential",
+            )),
+        }
     }
 
-    pub async fn run_session(&self, stream: Stream) {
-        let (mut reader, mut writer) = split_into_frames(stream, MAX_FRAME_BYTES);
-        let handshake = self.receive_first_message(&mut reader, &mut writer);
-        let hello = match timeout(HELLO_TIMEOUT, handshake).await {
-            Ok(Ok(WorkerMessage::Hello(hello))) => hello,
-            Ok(Err(error)) => return tracing::debug!(%error, "closed a session in its handshake"),
-            _ => {
-                return tracing::debug!("closed a session that did not start with a hello message");
-            }
-        };
+    pub async fn run_session(
+        &self,
+        mut connection: (FrameReader, FrameWriter),
+        last_epoch: Epoch,
+        peer_kind: PeerKind,
+    ) -> io::Result<()> {
+        let handshake = self.accept_worker(&mut connection, last_epoch, peer_kind);
+        let hello = timeout(HELLO_TIMEOUT, handshake).await??;
         let (worker, (sender, queue)) = (hello.peer.id, create_message_queue());
         let generation = self.handle_input(|state, now| {
             state.last_generation += 1;
             if !state.has_ended {
+                sender.send_message(SessionMessage::LogStatus(state.log_status.clone()));
                 state.sessions.insert(
                     worker.node,
                     Session {
@@ -198,19 +224,15 @@ impl Term {
         };
         let handle_progress = || handle_message(WorkerMessage::Keepalive);
         let error = queue
-            .exchange_with_progress(
-                ready(Ok((reader, writer))),
-                handle_message,
-                Some(handle_progress),
-            )
+            .exchange_with_progress(ready(Ok(connection)), handle_message, Some(handle_progress))
             .await;
-        tracing::debug!(worker = worker.node, %error, "a session closed");
         self.handle_input(|state, now| {
             if is_current(state) {
                 state.sessions.remove(&worker.node);
                 state.machine.handle_session_closed(now, worker);
             }
         });
+        Err(error)
     }
 
     /// Calls `input` with the current time, and executes the outputs of the state machine.
@@ -226,7 +248,9 @@ impl Term {
                         .get(&worker.node)
                         .filter(|session| session.worker == worker)
                     {
-                        session.sender.send_message(message);
+                        session
+                            .sender
+                            .send_message(SessionMessage::Scheduler(message));
                     }
                 }
                 SchedulerOutput::CloseSession(worker) => drop(state.sessions.remove(&worker.node)),

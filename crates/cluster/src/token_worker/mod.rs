@@ -1,0 +1,153 @@
+//! The process of a token worker. It holds no log and no vote, so it may come and go at any time.
+
+mod locator;
+
+use std::fs::{File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use fleetcheck_engine::MemoryPool;
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use self::locator::LeaderLocator;
+pub use self::locator::WorkerRefused;
+use crate::net::{Acceptor, Service};
+use crate::node::{HANDSHAKE_TIMEOUT, accept_socket, create_runtime, wait_for_panic};
+use crate::session_messages::TOKEN_WORKER_IDS;
+use crate::token::Token;
+use crate::worker::{WorkerContext, WorkerHandle};
+
+/// The time for a hand-over after SIGTERM. Pods and preemptible machines get a notice of 30 s.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub struct TokenWorkerOptions {
+    pub token: Token,
+    pub build_id: &'static str,
+    pub data_directory: PathBuf,
+    pub listener: std::net::TcpListener,
+    /// Replaces the address of `listener` for other workers.
+    pub advertised_address: Option<String>,
+    pub thread_count: usize,
+    /// In bytes.
+    pub memory_limit: u64,
+}
+
+pub struct TokenWorker {
+    runtime: Runtime,
+    worker: Arc<WorkerHandle>,
+    locator: LeaderLocator,
+    /// The process stops if one of them panics.
+    tasks: JoinSet<()>,
+    _directory_lock: File,
+}
+
+impl TokenWorker {
+    pub fn start(options: TokenWorkerOptions) -> Result<Self> {
+        let directory_lock = lock_directory(&options.data_directory)?;
+        let (network, acceptor) = options.token.create_endpoints(options.build_id)?;
+        let memory_pool = MemoryPool::new(options.memory_limit);
+        let runtime = create_runtime(options.thread_count, memory_pool.clone())?;
+        let (leader_sender, leaders) = watch::channel(None);
+        let local_address = options.listener.local_addr()?.to_string();
+        let context = WorkerContext {
+            // It is not stored, so copies of a data directory do not share it.
+            node_id: rand::random_range(TOKEN_WORKER_IDS),
+            address: options.advertised_address.unwrap_or(local_address),
+            cluster_id: options.token.cluster_id,
+            segment_directory: options.data_directory.join("segments"),
+            thread_count: options.thread_count,
+            memory_limit: options.memory_limit,
+            memory_pool,
+            network: network.clone(),
+            leaders,
+        };
+        tracing::info!(node_id = context.node_id, token = %options.token.id, address = context.address, build = options.build_id, "started");
+        let (mut tasks, guard) = (JoinSet::new(), runtime.enter());
+        options.listener.set_nonblocking(true)?;
+        let listener = TcpListener::from_std(options.listener)?;
+        let worker = Arc::new(WorkerHandle::start(context, &mut tasks));
+        tasks.spawn(accept_links(listener, Arc::new(acceptor), worker.clone()));
+        drop(guard);
+        Ok(Self {
+            runtime,
+            worker,
+            locator: LeaderLocator {
+                network,
+                addresses: options.token.addresses,
+                leaders: leader_sender,
+            },
+            tasks,
+            _directory_lock: directory_lock,
+        })
+    }
+
+    /// Returns `Ok` once the worker has left after SIGTERM or SIGINT. A second signal ends the hand-over.
+    pub fn run(mut self) -> Result<()> {
+        let serve = async {
+            let mut terminate = signal(SignalKind::terminate())?;
+            let mut interrupt = signal(SignalKind::interrupt())?;
+            let mut wait_for_signal = async || {
+                tokio::select! {
+                    _ = terminate.recv() => {}
+                    _ = interrupt.recv() => {}
+                }
+            };
+            tokio::select! {
+                () = wait_for_signal() => {}
+                error = wait_for_panic(&mut self.tasks) => return Err(error.into()),
+                refusal = self.locator.track_leader(self.worker.watch_log_status()) => {
+                    return Err(refusal.into());
+                }
+            }
+            tokio::select! {
+                () = self.worker.leave_cluster() => tracing::info!("left the cluster"),
+                () = wait_for_signal() => {}
+                () = sleep(HANDOVER_TIMEOUT) => {
+                    tracing::warn!("the hand-over took over {HANDOVER_TIMEOUT:?}; other workers rebuild the states");
+                }
+            }
+            Ok(())
+        };
+        let result = self.runtime.block_on(serve);
+        self.runtime.shutdown_background();
+        result
+    }
+}
+
+/// Two workers in one directory would overwrite each other's segments.
+fn lock_directory(directory: &Path) -> Result<File> {
+    let path = directory.display();
+    let file = std::fs::create_dir_all(directory)
+        .and_then(|()| File::open(directory))
+        .with_context(|| format!("cannot use the data directory {path}"))?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            bail!("another worker uses the data directory {path}; give each its own --data-dir")
+        }
+        result => result.with_context(|| format!("cannot lock {path}"))?,
+    }
+    Ok(file)
+}
+
+async fn accept_links(listener: TcpListener, acceptor: Arc<Acceptor>, worker: Arc<WorkerHandle>) {
+    loop {
+        let (socket, _) = accept_socket(&listener).await;
+        let (acceptor, worker) = (acceptor.clone(), worker.clone());
+        tokio::spawn(async move {
+            let removed_nodes = Default::default();
+            let handshake = acceptor.accept_connection(socket, &removed_nodes);
+            if let (Service::Exchange, stream, _) = timeout(HANDSHAKE_TIMEOUT, handshake).await?? {
+                worker.serve_exchange(stream);
+            }
+            io::Result::Ok(())
+        });
+    }
+}

@@ -1,0 +1,72 @@
+//! `fleetcheck worker`, as a member of the cluster file or with a token.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::{Arg, Args};
+use fleetcheck_cluster::config::{Role, validate_address};
+use fleetcheck_cluster::node::bind_listener;
+use fleetcheck_cluster::token::Token;
+use fleetcheck_cluster::token_worker::{TokenWorker, TokenWorkerOptions, WorkerRefused};
+
+use super::node::{NodeArguments, run_node};
+use crate::arguments::get_default_data_directory;
+use crate::exit::{ExitStatus, mark_invalid};
+
+const DEFAULT_LISTEN_ADDRESS: &str = "0.0.0.0:0";
+
+#[derive(Args, Debug)]
+#[command(mut_args(relax_member_argument))]
+#[command(mut_arg("listen", |argument| argument.help(
+    "Listen here [default: the node's address, or with a token 0.0.0.0:0]"
+)))]
+pub struct WorkerArguments {
+    #[command(flatten)]
+    node: NodeArguments,
+    /// Join with this file of `cluster token`, without a log or a vote
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["cluster", "node", "http", "launcher_pid"])]
+    token_file: Option<PathBuf>,
+    /// With a token: the address at which other workers reach this one, such as behind NAT
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "cluster")]
+    advertise: Option<String>,
+}
+
+fn relax_member_argument(argument: Arg) -> Arg {
+    match argument.is_required_set() {
+        true => (argument.required(false)).required_unless_present("token_file"),
+        false => argument,
+    }
+}
+
+pub fn run_worker(arguments: &WorkerArguments) -> Result<ExitStatus> {
+    let Some(path) = &arguments.token_file else {
+        return run_node(Role::Worker, &arguments.node);
+    };
+    let worker = (create_options(path, arguments).and_then(TokenWorker::start))
+        .context("cannot start the worker")
+        .map_err(mark_invalid)?;
+    match worker.run() {
+        Err(error) if error.is::<WorkerRefused>() => Err(mark_invalid(error)),
+        result => result.map(|()| ExitStatus::Success),
+    }
+}
+
+fn create_options(path: &Path, arguments: &WorkerArguments) -> Result<TokenWorkerOptions> {
+    let (token, node) = (Token::load(path)?, &arguments.node);
+    (arguments.advertise.as_deref().map(validate_address)).transpose()?;
+    Ok(TokenWorkerOptions {
+        data_directory: match &node.data_dir {
+            Some(directory) => directory.clone(),
+            None => get_default_data_directory()?
+                .join(format!("cluster-{}/token-worker", token.cluster_id)),
+        },
+        token,
+        build_id: crate::build_id::BUILD_ID,
+        listener: bind_listener(node.listen.as_deref().unwrap_or(DEFAULT_LISTEN_ADDRESS))?,
+        advertised_address: arguments.advertise.clone(),
+        thread_count: (node.resources.thread_count)
+            .unwrap_or_else(fleetcheck_job::get_default_thread_count),
+        memory_limit: (node.resources.memory_limit)
+            .unwrap_or_else(fleetcheck_job::get_default_memory_limit),
+    })
+}

@@ -1,0 +1,197 @@
+//! Workers that join with a token.
+
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use fleetcheck_protocol::status::WorkerStatus;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::local_cluster::{CLUSTER, TestCluster, assert_same_result, list_worker_states};
+use crate::support::{COUNTER, ChildGuard, OUTBOX, Sandbox, TINY, assert_contains, wait_until};
+
+const FLAT: &str = "--skip-liveness --search levels --space flat";
+
+/// Starts a cluster whose file has only coordinators, and writes `worker.token`.
+fn start_cluster(sandbox: &Sandbox) -> TestCluster<'_> {
+    let cluster = TestCluster::start(sandbox, 0);
+    sandbox.run_command(&format!("cluster token worker.token {CLUSTER}"), 0);
+    cluster
+}
+
+fn format_command(directory: &str, address: &str) -> String {
+    format!(
+        "worker --token-file worker.token --threads 1 --data-dir {directory} --listen {address}"
+    )
+}
+
+fn start_worker(sandbox: &Sandbox, directory: &str, address: &str) -> ChildGuard {
+    let log = std::fs::File::create(sandbox.get_path(&format!("{directory}.log"))).unwrap();
+    let mut command = sandbox.create_command(&format_command(directory, address));
+    ChildGuard(command.stderr(log).spawn().unwrap())
+}
+
+fn start_workers(sandbox: &Sandbox, count: usize) -> Vec<ChildGuard> {
+    let directories = (0..count).map(|index| format!("worker-{index}"));
+    (directories.map(|directory| start_worker(sandbox, &directory, "127.0.0.1:0"))).collect()
+}
+
+fn wait_for_workers(cluster: &TestCluster, count: usize) -> Vec<WorkerStatus> {
+    let mut workers = Vec::new();
+    wait_until(|| {
+        let status = cluster.get_status();
+        workers = status.live.iterate_token_workers().cloned().collect();
+        workers.len() == count
+    });
+    workers
+}
+
+fn terminate_worker(worker: &ChildGuard) {
+    kill_process(Pid::from_child(&worker.0), Signal::TERM).unwrap();
+}
+
+#[test]
+fn token_workers_search_and_their_results_outlive_them() {
+    let sandbox = Sandbox::new(OUTBOX);
+    let expected = sandbox.check_model(TINY, 0);
+    let cluster = start_cluster(&sandbox);
+    let mut workers = start_workers(&sandbox, 2);
+    workers.push(start_worker(&sandbox, "any-address", "0.0.0.0:0"));
+    let statuses = wait_for_workers(&cluster, 3);
+    let text = (sandbox.run_command(&format!("cluster status {CLUSTER}"), 0)).stdout;
+    for WorkerStatus { address, token, .. } in statuses {
+        assert!(
+            address.starts_with("127.") && !address.ends_with(":0"),
+            "{address}"
+        );
+        assert_contains(&text, &format!("{}  {address}", token.unwrap()));
+    }
+    let run = cluster.submit_run(TINY);
+    let result = cluster.wait_for_result(run, 0);
+    assert_same_result(&result, &expected);
+    assert_eq!(list_worker_states(&result).len(), 3);
+    assert!(!sandbox.get_path("worker-0/log.redb").exists());
+
+    for mut worker in workers {
+        terminate_worker(&worker);
+        assert!(worker.0.wait().unwrap().success());
+    }
+    wait_for_workers(&cluster, 0);
+    assert_same_result(&cluster.wait_for_result(run, 0), &expected);
+}
+
+#[test]
+fn a_run_survives_its_leader_a_reused_address_and_a_cloned_data_directory() {
+    let (sandbox, options) = (Sandbox::new(OUTBOX), format!("{TINY} {FLAT}"));
+    let expected = sandbox.check_model(&options, 0);
+    let cluster = start_cluster(&sandbox);
+    let mut workers = start_workers(&sandbox, 2);
+    let earlier_workers = wait_for_workers(&cluster, 2);
+    let victim = start_worker(&sandbox, "victim", "127.0.0.1:0");
+    let mut statuses = wait_for_workers(&cluster, 3);
+    statuses.retain(|status| earlier_workers.iter().all(|it| it.node != status.node));
+    sandbox.set_breakpoint("flat/exploring", 15);
+    let run = cluster.submit_run(&options);
+    cluster.wait_for_hits(3);
+
+    let mut copy = Command::new("cp");
+    copy.args(["-r", "worker-0", "clone"])
+        .current_dir(sandbox.get_path(""));
+    assert!(copy.status().unwrap().success());
+    drop(victim);
+    workers.push(start_worker(&sandbox, "clone", &statuses[0].address));
+    cluster.kill_node(cluster.get_status().leader.node_id as usize);
+    wait_for_workers(&cluster, 3);
+    sandbox.remove_breakpoint();
+    assert_same_result(&cluster.wait_for_result(run, 0), &expected);
+}
+
+#[test]
+fn a_worker_that_is_terminated_in_a_run_hands_its_shards_over() {
+    let (sandbox, options) = (Sandbox::new(OUTBOX), format!("{TINY} {FLAT}"));
+    let expected = sandbox.check_model(&options, 0);
+    let cluster = start_cluster(&sandbox);
+    let mut workers = start_workers(&sandbox, 3);
+    wait_for_workers(&cluster, 3);
+    sandbox.set_breakpoint("flat/exploring", 5);
+    let run = cluster.submit_run(&options);
+    cluster.wait_for_hits(3);
+    terminate_worker(&workers[0]);
+    wait_until(|| {
+        let status = sandbox.run_command(&format!("cluster status {CLUSTER}"), 0);
+        status.stdout.contains("leaving")
+    });
+    sandbox.set_breakpoint("flat/auditing", 0);
+    assert!(workers[0].0.wait().unwrap().success());
+    assert_contains(&sandbox.read_file("worker-0.log"), "left the cluster");
+    sandbox.remove_breakpoint();
+    let result = cluster.wait_for_result(run, 0);
+    assert_same_result(&result, &expected);
+    assert_eq!(list_worker_states(&result).len(), 2);
+    assert_eq!(cluster.list_evictions(), []);
+}
+
+#[test]
+fn workers_leave_a_leader_that_is_paused() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = start_cluster(&sandbox);
+    let _workers = start_workers(&sandbox, 2);
+    wait_for_workers(&cluster, 2);
+    cluster.signal_node(cluster.get_status().leader.node_id as usize, Signal::STOP);
+    wait_for_workers(&cluster, 2);
+    assert_eq!(cluster.run_command("check model.m", 0)["states"], 4);
+}
+
+#[test]
+fn invalid_input_is_refused_with_its_cause() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = start_cluster(&sandbox);
+    let token = sandbox.read_file("worker.token");
+    let metadata = sandbox.get_path("worker.token").metadata().unwrap();
+    assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
+    let _worker = start_worker(&sandbox, "worker", "127.0.0.1:0");
+    wait_for_workers(&cluster, 1);
+    sandbox.write_file("truncated.token", &token[..token.len() - 60]);
+    sandbox.run_command("cluster init shared --shared-credential", 0);
+    for (command, expected) in [
+        (
+            &*format!("cluster token worker.token {CLUSTER}"),
+            "already exists",
+        ),
+        (
+            "cluster token shared.token --cluster shared",
+            "ca-key.pem signs tokens",
+        ),
+        (
+            &format_command("worker", "127.0.0.1:0"),
+            "another worker uses",
+        ),
+        (
+            "worker --token-file truncated.token",
+            "cannot use the token file",
+        ),
+        (
+            "worker --token-file worker.token --advertise host",
+            "not HOST:PORT",
+        ),
+        (
+            "worker --token-file worker.token --node 3",
+            "cannot be used with",
+        ),
+        ("worker --node 3", "--cluster"),
+    ] {
+        assert_contains(&sandbox.run_command(command, 2).stderr, expected);
+    }
+    assert_eq!(sandbox.read_file("worker.token"), token);
+}
+
+#[test]
+fn a_worker_with_the_token_of_another_cluster_exits() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = TestCluster::start(&sandbox, 0);
+    let hosts = cluster.nodes.iter().map(|node| node.address.clone() + "\n");
+    sandbox.write_file("hosts.txt", String::from_iter(hosts));
+    sandbox.run_command("cluster init other --hosts hosts.txt", 0);
+    sandbox.run_command("cluster token worker.token --cluster other", 0);
+    let output = sandbox.run_command(&format_command("worker", "127.0.0.1:0"), 2);
+    assert_contains(&output.stderr, "belongs to another cluster");
+}

@@ -13,7 +13,9 @@ use crate::RunId;
 ///
 /// Every log counts from 1, so an id alone can select the verdict of another model in another log.
 /// The checksum of the submission's key and request id prevents that.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct RunHandle {
     pub id: RunId,
     pub(crate) key_checksum: Option<u32>,

@@ -3,7 +3,7 @@
 //! The other log may have continued after its backup. Its later ids are unknown, so a restore skips
 //! all ids up to the Unix time in milliseconds. See `journal/design/backup-and-restore.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -14,8 +14,8 @@ use super::{
 };
 use crate::RunId;
 
-/// A restore skips at least this many ids, even if the leader's clock is behind.
-const MIN_SKIPPED_ID_COUNT: u64 = 1_000_000;
+/// A restore skips this many ids if the leader's clock is behind the last one.
+const SKIPPED_ID_COUNT: u64 = 1_000_000;
 
 /// A run with its id in the source of a restore.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,6 +52,10 @@ pub struct UsedIds {
     deleted_runs: RunIdSet,
     pub(crate) tombstones: Tombstones,
     ambiguous_ids: RunIdSet,
+    /// These runs are restored last, but their divergence must be recorded before runs keep later ids.
+    pub(crate) unfinished_runs: Vec<RunHandle>,
+    /// The aliases of the deleted runs, each with its target.
+    pub(crate) deleted_aliases: Vec<(RunHandle, RunHandle)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +75,8 @@ pub struct IdTable {
     pub(crate) unused_ids: RunIdSet,
     /// Ids that another log has, or may have, given to another run.
     pub(crate) ambiguous_ids: RunIdSet,
+    /// Each has made ids ambiguous once. A repetition would include the ids that runs have kept since.
+    diverged_handles: BTreeSet<RunHandle>,
     /// The current handle by the id and the checksum of an alias. No existing run has such a handle.
     aliases: BTreeMap<RunId, BTreeMap<Option<u32>, RunHandle>>,
 }
@@ -117,6 +123,10 @@ impl LogState {
             deleted_runs: self.deleted_runs.clone(),
             tombstones: self.tombstones.clone(),
             ambiguous_ids: self.ids.ambiguous_ids.clone(),
+            unfinished_runs: self.queue.iter().map(|run| run.get_handle()).collect(),
+            deleted_aliases: (self.ids.iter_aliases())
+                .filter(|&(_, target)| self.is_deleted(target))
+                .collect(),
         }
     }
 
@@ -141,25 +151,30 @@ impl LogState {
     /// source may have assigned since its backup.
     fn skip_ids(&mut self, last_id: RunId, time_ms: Option<u64>) {
         let last_id = last_id.max(self.last_run_id);
-        let last_id = time_ms.map_or(last_id, |it| it.max(last_id + MIN_SKIPPED_ID_COUNT));
+        let last_id = match time_ms {
+            Some(time_ms) if time_ms > last_id => time_ms,
+            Some(_) => last_id + SKIPPED_ID_COUNT,
+            None => last_id,
+        };
         if last_id > self.last_run_id {
             (Arc::make_mut(&mut self.ids).unused_ids).insert(self.last_run_id + 1..=last_id);
             self.last_run_id = last_id;
         }
     }
 
-    /// Records that the source has given `id` to another run. It may have done so with every later
-    /// id, up to the next skipped one.
-    pub(crate) fn record_divergence(&mut self, id: RunId, time_ms: Option<u64>) {
-        let later_ids = id..=self.last_run_id;
-        let Some(ids) = self.ids.unused_ids.gaps(&later_ids).next() else {
-            return;
-        };
-        if self.ids.ambiguous_ids.gaps(&ids).next().is_some() {
-            if *ids.end() == self.last_run_id {
+    /// Records that the source has given the id of `handle` to another run than this log. It may have
+    /// done so with every later id, up to the next skipped one.
+    pub(crate) fn record_divergence(&mut self, handle: RunHandle, time_ms: Option<u64>) {
+        let table = Arc::make_mut(&mut self.ids);
+        let later_ids = handle.id..=self.last_run_id;
+        if table.diverged_handles.insert(handle)
+            && let Some(ids) = table.unused_ids.gaps(&later_ids).next()
+        {
+            let reaches_last_id = ids == later_ids;
+            table.ambiguous_ids.insert(ids);
+            if reaches_last_id {
                 self.skip_ids(0, time_ms);
             }
-            Arc::make_mut(&mut self.ids).ambiguous_ids.insert(ids);
         }
     }
 

@@ -1,5 +1,8 @@
 //! Applies the commands of a restore. It appends, and never deletes or changes an ended run.
 
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -72,13 +75,26 @@ impl Store {
         source: &UsedIds,
         time_ms: Option<u64>,
     ) -> Result<()> {
-        let mut diverged_ids = Vec::new();
-        for handle in source.tombstones.iter_handles() {
-            diverged_ids.extend(self.has_other_run(state, handle)?.then_some(handle.id));
+        let mut diverged_handles = Vec::new();
+        for handle in
+            (source.tombstones.iter_handles()).chain(source.unfinished_runs.iter().copied())
+        {
+            diverged_handles.extend(self.has_other_run(state, handle)?.then_some(handle));
         }
         state.reserve_ids(source, time_ms);
-        for id in diverged_ids {
-            state.record_divergence(id, time_ms);
+        for handle in diverged_handles {
+            state.record_divergence(handle, time_ms);
+        }
+        for &(alias, target) in &source.deleted_aliases {
+            if state.is_deleted(target)
+                && state.ids.find_target(alias).is_none()
+                && self.find_handle(state, alias.id)? != Some(alias)
+            {
+                let is_ambiguous = self.has_other_run(state, alias)?;
+                let table = Arc::make_mut(&mut state.ids);
+                (table.ambiguous_ids).extend(is_ambiguous.then_some(alias.id..=alias.id));
+                table.insert_alias(alias, target);
+            }
         }
         Ok(())
     }
@@ -106,7 +122,7 @@ impl Store {
             }),
             (_, None) => {
                 if self.has_other_run(state, source.get_handle())? {
-                    state.record_divergence(source.id, time_ms);
+                    state.record_divergence(source.get_handle(), time_ms);
                 }
                 state.append_restored_run(source)
             }

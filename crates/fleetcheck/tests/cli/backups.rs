@@ -1,12 +1,14 @@
 //! `cluster backup` and `cluster restore`, and what handles and ids select afterwards.
 
 use std::fs;
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use serde_json::Value;
 
+use crate::delayed_requests::{start_cluster, start_relay};
 use crate::local_cluster::{CLUSTER, TestCluster};
-use crate::support::{COUNTER, LONG_RUNNING, Sandbox, assert_contains};
+use crate::support::{COUNTER, LONG_RUNNING, Sandbox, assert_contains, wait_until};
 
 fn get_handle(output: &Value) -> &str {
     output["handle"].as_str().unwrap()
@@ -202,7 +204,7 @@ fn a_sealed_cluster_refuses_changes_and_its_successor_finishes_its_runs() {
     assert_eq!(sealed.run_command("report 1", 0), saved);
     let summary = sealed.run_command("cluster backup runs.backup --seal", 0);
     assert_eq!(summary["run_count"], 3);
-    crate::support::wait_until(|| sealed.get_status().live.runs.is_empty());
+    wait_until(|| sealed.get_status().live.runs.is_empty());
     drop(sealed);
 
     let successor = TestCluster::start(&sandboxes[1], 1);
@@ -269,4 +271,66 @@ fn the_data_directory_of_a_node_is_no_empty_local_log() {
         let output = sandbox.run_command(&format!("{command} --data-dir {directory}"), 2);
         assert_contains(&output.stderr, "is the data directory of a node");
     }
+}
+
+#[test]
+fn delayed_requests_neither_repeat_a_restore_nor_delete_a_restored_run() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = start_cluster(&sandbox);
+    let relay = start_relay(&sandbox, &cluster);
+    let run = save_verified_run(&cluster);
+    write_backup(&cluster, &sandbox, "");
+    let delete = format!("delete {}", get_handle(&run));
+    for command in [&delete, "cluster restore runs.backup"] {
+        sandbox.run_command(&format!("{command} --cluster relayed"), 0);
+    }
+    relay.repeat_requests();
+    assert_eq!(cluster.run_command("runs", 0)[0]["id"], 2);
+    cluster.run_command(&delete, 0);
+    relay.repeat_requests();
+    assert_eq!(cluster.run_command("runs", 0), Value::Array(Vec::new()));
+}
+
+/// Calls `on_first_run` after the first page of a backup has arrived.
+struct ObservedOutput<F> {
+    content: Vec<u8>,
+    on_first_run: Option<F>,
+}
+
+impl<F: FnOnce()> Write for ObservedOutput<F> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if let Some(callback) = self.on_first_run.take_if(|_| bytes.len() > 1000) {
+            callback();
+        }
+        self.content.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_backup_of_several_pages_is_the_log_at_one_moment() {
+    let sandboxes = [(); 2].map(|()| Sandbox::new(format!("{COUNTER}--{}", "x".repeat(600_000))));
+    let [cluster, successor] = sandboxes.each_ref().map(|it| TestCluster::start(it, 1));
+    (0..5).for_each(|_| drop(save_verified_run(&cluster)));
+    let mut output = ObservedOutput {
+        content: Vec::new(),
+        on_first_run: Some(|| {
+            // The first page holds run 1, and not run 5.
+            cluster.run_command("delete 1 5", 0);
+            save_violation(&cluster);
+        }),
+    };
+    let summary = cluster
+        .create_client()
+        .write_backup(&mut output, String::new());
+    assert_eq!(summary.unwrap().run_count, 4);
+    sandboxes[1].write_file("runs.backup", output.content);
+    assert_eq!(restore_file(&successor, "runs.backup"), [4, 0]);
+    assert_eq!(
+        successor.run_command("runs", 0),
+        cluster.run_command("runs", 0)
+    );
 }

@@ -20,7 +20,7 @@ fn unpack_fixtures() -> Sandbox {
 
 /// Asserts that `actual` has every field of `expected`, with the same value.
 #[track_caller]
-fn assert_includes(actual: &Value, expected: &Value, path: &str) {
+pub fn assert_includes(actual: &Value, expected: &Value, path: &str) {
     match (actual, expected) {
         (Value::Object(_), Value::Object(fields)) => {
             for (name, field) in fields {

@@ -32,6 +32,7 @@ mod outbox;
 mod output_files;
 mod phase_faults;
 mod relay;
+mod releases;
 mod replay;
 mod replicated_log;
 mod resource_limits;

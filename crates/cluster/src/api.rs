@@ -1,6 +1,5 @@
 //! The messages between a client and a node.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,12 +7,12 @@ use fleetcheck_job::{JobError, RunResult};
 use fleetcheck_protocol::status::LiveStatus;
 use serde::{Deserialize, Serialize};
 
-use crate::config::{NodeConfig, Role, VoterPolicy};
+use crate::NodeId;
+use crate::config::Role;
 use crate::log::{
     Leader, LogState, RestoreAction, RestoredRun, Run, RunHandle, RunIdSet, RunPhase, RunSummary,
     Selection, Submission, UsedIds,
 };
-use crate::{Generation, NodeId};
 
 /// The limit on a submission, and so on a model, in MiB.
 pub const MAX_REQUEST_MIB: usize = 16;
@@ -34,10 +33,8 @@ pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) enum Request {
     /// Any node answers this and [`Self::Ping`]. Only the leader answers the others.
     LocateLeader {
-        /// From the client's cluster file.
-        generation: Generation,
-        /// The nodes that the file lists, removed ones included.
-        node_count: NodeId,
+        /// The client has the bootstrap file, so empty members may create the log.
+        may_bootstrap: bool,
         /// The address of a leader that has not answered the client, although other nodes do.
         unreachable_leader: Option<String>,
     },
@@ -52,8 +49,6 @@ pub(crate) enum Request {
         max_count: usize,
     },
     GetStatus,
-    AddNodes(BTreeMap<NodeId, NodeConfig>),
-    RemoveNode(NodeId),
     DeleteRuns(Vec<RunHandle>),
     SelectRuns(Selection),
     /// Asks for [`Response::Pong`] with this padding.
@@ -71,16 +66,12 @@ pub(crate) enum Request {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Response {
-    IsLeader {
-        /// The latest generation that can no longer be undone.
-        generation: Generation,
-        removed_nodes: BTreeSet<NodeId>,
-    },
+    IsLeader,
     NotLeader {
         leader_address: Option<String>,
     },
-    /// The node leads a log that lacks the generation or a node of the client's cluster file.
-    OutdatedLeader,
+    /// The node knows no leader, and has no log.
+    NoLog,
     Refused(String),
     /// The request is valid, but the cluster has no room for it now.
     Overloaded(String),
@@ -90,14 +81,8 @@ pub(crate) enum Response {
     Run(Box<RunStatus>),
     Runs(Vec<RunSummary>),
     Status(Box<ClusterStatus>),
-    /// The generation after a change of the nodes.
-    Generation(Generation),
     Deleted,
     Selected(Vec<RunHandle>),
-    /// The request arrived so late that its client may have sent it again. It had no effect.
-    Expired,
-    /// The leader cannot answer yet, for this reason. The request may have taken effect.
-    Unavailable(String),
     Pong(Vec<u8>),
     BackupPage(Box<BackupPage>),
     Sealed,
@@ -194,7 +179,6 @@ pub struct ClusterStatus {
     pub leader: Leader,
     /// The build of the leader, and so of every node that is up.
     pub build_id: String,
-    pub voters: VoterPolicy,
     pub members: Vec<MemberStatus>,
     /// The runs that have not ended, oldest first.
     pub queue: Vec<RunSummary>,
@@ -207,6 +191,7 @@ pub struct MemberStatus {
     pub node_id: NodeId,
     pub role: Role,
     pub address: String,
+    /// Every member votes.
     pub is_voter: bool,
     /// The node is admitted, and answers the leader.
     pub is_up: bool,
@@ -215,6 +200,8 @@ pub struct MemberStatus {
     pub silence: Option<Duration>,
     /// The node's build, if the leader refuses the node for it.
     pub other_build: Option<String>,
+    /// The paths of the node's logs of an earlier release that may hold runs which the cluster lacks.
+    pub unrestored_logs: Vec<String>,
 }
 
 impl MemberStatus {

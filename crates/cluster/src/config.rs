@@ -1,126 +1,80 @@
-//! The cluster file, which lists the nodes. The credentials are in the same directory.
+//! The cluster file, which lists the members. The credentials are in the same directory.
+//!
+//! Only [`ClusterConfig::create`] writes it.
 
 mod file;
+mod node;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::fmt;
-use std::net::SocketAddr;
+use std::collections::{BTreeSet, HashSet};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
 
-pub(crate) use self::file::write_file_atomically;
-use self::file::{ClusterFile, FORMAT_VERSION, lock_directory};
-use crate::net::Principal;
-use crate::store::Store;
-use crate::{Generation, NodeId};
+use self::file::{ClusterFile, FORMAT_VERSION, Voters};
+pub use self::node::{NodeConfig, Role, validate_address};
+use crate::NodeId;
+use crate::atomic_file::write_file_atomically;
+use crate::net::{ClusterIdentity, Credential, Network, Principal, validate_credential_id};
 
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
-pub(crate) const LOG_FILE_NAME: &str = "log.redb";
+const BOOTSTRAP_FILE_NAME: &str = "bootstrap";
+const BOOTSTRAP_TEXT: &str = "The first client command in this directory creates the log of the cluster, \
+    and deletes this file. Do not copy it.\n";
+const LOG_FILE_NAME: &str = "log.redb";
+/// The log of a cluster of an earlier release, whose own log stays in [`LOG_FILE_NAME`].
+const MIGRATED_LOG_FILE_NAME: &str = "log-4.redb";
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Role {
-    /// Votes, and is preferred as the leader. Holds no states.
-    Coordinator,
-    #[default]
-    Worker,
+/// What a cluster file of version 1 or 2 says about the logs that are to be migrated.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LegacyConfig {
+    /// One random id for each addition and removal of nodes.
+    pub generation: Vec<u64>,
+    pub had_only_coordinator_votes: bool,
+    /// Their indexes stay unused.
+    pub removed_nodes: BTreeSet<NodeId>,
 }
 
-impl fmt::Display for Role {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.pad(match self {
-            Self::Coordinator => "coordinator",
-            Self::Worker => "worker",
-        })
-    }
-}
-
-/// The nodes that vote in the replicated log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum VoterPolicy {
-    /// Every node. The log survives the loss of any third of the nodes.
-    #[default]
-    All,
-    /// The coordinators only. Commits and elections are faster, but the loss of a majority of the
-    /// coordinators stops the cluster, so this is not the default. Use it where the coordinators
-    /// are much more reliable than the workers. See `journal/design/wide-voter-set.md`.
-    Coordinators,
-}
-
-impl VoterPolicy {
-    pub fn includes(self, role: Role) -> bool {
-        self == Self::All || role == Role::Coordinator
-    }
-
-    /// Returns the ids of the `nodes` that may vote.
-    pub(crate) fn select_nodes<'a>(
-        self,
-        nodes: impl IntoIterator<Item = (&'a NodeId, &'a NodeConfig)>,
-    ) -> BTreeSet<NodeId> {
-        let nodes = nodes
-            .into_iter()
-            .filter(|(_, node)| self.includes(node.role));
-        nodes.map(|(&id, _)| id).collect()
-    }
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct NodeConfig {
-    pub role: Role,
-    /// `HOST:PORT`.
-    pub address: String,
-}
-
-impl NodeConfig {
-    pub fn get_host(&self) -> Option<&str> {
-        self.address.rsplit_once(':').map(|(host, _)| host)
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-#[serde(into = "ClusterFile")]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClusterConfig {
-    pub version: u32,
-    /// Random. Data directories carry it, so that no other cluster uses them.
+    /// Random. Data directories and handshakes carry it, so that no two clusters mix.
     pub cluster_id: String,
-    pub voters: VoterPolicy,
-    /// A log that lacks one of these additions and removals of nodes is outdated.
-    pub generation: Generation,
-    /// Indexed by [`NodeId`], so entries are only ever appended.
+    /// Indexed by [`NodeId`]. [`Self::iter_nodes`] yields the members among them.
     pub nodes: Vec<NodeConfig>,
+    /// Fingerprints or names of certificates.
+    pub revoked_credentials: BTreeSet<String>,
+    pub legacy: Option<LegacyConfig>,
     /// The absolute path of the cluster file.
     pub path: PathBuf,
 }
 
 impl ClusterConfig {
-    /// Writes the file and the credentials of a new cluster into `directory`.
+    /// Writes the file, the credentials and the bootstrap file of a new cluster into `directory`.
     pub fn create(
         directory: &Path,
         nodes: Vec<NodeConfig>,
-        voters: VoterPolicy,
         shares_credential: bool,
     ) -> Result<Self> {
-        let config = Self {
+        let file = ClusterFile {
             version: FORMAT_VERSION,
             cluster_id: format!("{:016x}", rand::random::<u64>()),
-            voters,
-            generation: Generation::default(),
+            node_count: Some(nodes.len()),
             nodes,
-            path: std::path::absolute(directory.join(CLUSTER_FILE_NAME))?,
+            ..ClusterFile::default()
         };
-        config.validate()?;
+        let text = toml::to_string(&file)?;
+        let config = Self::from_file(file, &directory.join(CLUSTER_FILE_NAME))?;
         let path = &config.path;
         std::fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
-        let _lock = lock_directory(path)?;
+        // Concurrent commands must not mix their credentials.
+        let lock = File::open(config.get_directory())?;
+        lock.lock()?;
         ensure!(!path.exists(), "{} already exists", path.display());
         crate::net::generate_credentials(directory, shares_credential)?;
         crate::net::issue_node_credentials(directory, 0..config.nodes.len() as NodeId)?;
-        write_file_atomically(path, toml::to_string(&config)?.as_bytes())?;
+        write_file_atomically(&config.get_bootstrap_path(), BOOTSTRAP_TEXT.as_bytes())?;
+        write_file_atomically(path, text.as_bytes())?;
         Ok(config)
     }
 
@@ -131,61 +85,52 @@ impl ClusterConfig {
         } else {
             path
         };
-        let read_config = || -> Result<Self> {
-            let config = ClusterFile::read(path)?.into_config(std::path::absolute(path)?);
-            config.validate()?;
-            Ok(config)
+        (ClusterFile::read(path).and_then(|file| Self::from_file(file, path)))
+            .with_context(|| format!("cannot use the cluster file {}", path.display()))
+    }
+
+    /// Reads the file again. Fails if it now describes another cluster.
+    pub fn reload(&self) -> Result<Self> {
+        let current = Self::load(&self.path)?;
+        ensure!(
+            current.cluster_id == self.cluster_id,
+            "{} now belongs to cluster {}, not to cluster {}",
+            self.path.display(),
+            current.cluster_id,
+            self.cluster_id
+        );
+        Ok(current)
+    }
+
+    fn from_file(file: ClusterFile, path: &Path) -> Result<Self> {
+        let config = Self {
+            cluster_id: file.cluster_id,
+            nodes: file.nodes,
+            revoked_credentials: file.revoked_credentials,
+            legacy: (file.version < FORMAT_VERSION).then(|| LegacyConfig {
+                generation: file.generation.unwrap_or_default(),
+                had_only_coordinator_votes: file.voters == Some(Voters::Coordinators),
+                removed_nodes: file.removed_nodes.unwrap_or_default(),
+            }),
+            path: std::path::absolute(path)?,
         };
-        read_config().with_context(|| format!("cannot use the cluster file {}", path.display()))
-    }
-
-    /// Returns the nodes that the cluster file now lists as removed.
-    pub fn read_removed_nodes(&self) -> Result<BTreeSet<NodeId>> {
-        let file = ClusterFile::read(&self.path)?;
-        file.check_cluster_id(self)?;
-        Ok(file.removed_nodes)
-    }
-
-    /// Whether an earlier version of the cluster file listed node `first` but not yet node `second`.
-    pub fn is_added_before(&self, first: NodeId, second: NodeId) -> Result<bool> {
-        let initial_count = ClusterFile::read(&self.path)?.initial_node_count;
-        let mut node_counts = self.generation.iter_node_counts().chain(initial_count);
-        Ok(node_counts.any(|count| (first + 1..=second).contains(&(count as NodeId))))
-    }
-
-    /// Records in the cluster file that `generation` is settled, that it has `nodes`, and that
-    /// `removed_nodes` are removed. A file with a conflicting generation stays as it is.
-    pub fn record_change(
-        &self,
-        generation: &Generation,
-        nodes: &BTreeMap<NodeId, NodeConfig>,
-        removed_nodes: &BTreeSet<NodeId>,
-    ) -> Result<()> {
-        ClusterFile::update(self, |file| {
-            if file.generation.conflicts_with(generation) {
-                return;
-            }
-            file.generation.advance_to(generation);
-            file.removed_nodes.extend(removed_nodes);
-            // A node that this file never listed still occupies its index after its removal.
-            let create_placeholder = |id| {
-                file.removed_nodes.contains(&id).then(|| NodeConfig {
-                    role: Role::Worker,
-                    address: format!("removed-{id}.invalid:1"),
-                })
-            };
-            let find_node = |id| nodes.get(&id).cloned().or_else(|| create_placeholder(id));
-            // A file that lists an address twice could not be loaded again.
-            while let Some(node) = find_node(file.nodes.len() as NodeId)
-                && file
-                    .nodes
-                    .iter()
-                    .all(|listed| listed.address != node.address)
-            {
-                file.initial_node_count.get_or_insert(file.nodes.len());
-                file.nodes.push(node);
-            }
-        })
+        ensure!(
+            config
+                .nodes
+                .iter()
+                .any(|node| node.role == Role::Coordinator),
+            "a cluster needs at least one coordinator"
+        );
+        let mut addresses = HashSet::new();
+        for NodeConfig { address, .. } in &config.nodes {
+            validate_address(address)?;
+            ensure!(
+                addresses.insert(address),
+                "the address {address:?} is listed twice"
+            );
+        }
+        (config.revoked_credentials.iter()).try_for_each(|id| validate_credential_id(id))?;
+        Ok(config)
     }
 
     /// Returns the directory of the cluster file and the credentials.
@@ -193,13 +138,44 @@ impl ClusterConfig {
         self.path.parent().expect("the path names a file")
     }
 
-    pub fn get_node(&self, id: NodeId) -> Option<&NodeConfig> {
-        self.nodes.get(usize::try_from(id).ok()?)
+    /// While this file exists, a client in its directory lets empty members create the log.
+    pub fn get_bootstrap_path(&self) -> PathBuf {
+        self.path.with_file_name(BOOTSTRAP_FILE_NAME)
     }
 
-    /// Returns the name under which the log of node `id` is stored.
-    pub(crate) fn format_log_owner(&self, id: NodeId) -> String {
-        format!("node {id} of cluster {}", self.cluster_id)
+    /// Returns the path of the log in `data_directory`, and that of the log of an earlier release.
+    pub(crate) fn get_log_paths(&self, data_directory: &Path) -> (PathBuf, Option<PathBuf>) {
+        let path = data_directory.join(LOG_FILE_NAME);
+        match self.legacy {
+            Some(_) => (data_directory.join(MIGRATED_LOG_FILE_NAME), Some(path)),
+            None => (path, None),
+        }
+    }
+
+    fn is_removed(&self, id: NodeId) -> bool {
+        (self.legacy.as_ref()).is_some_and(|legacy| legacy.removed_nodes.contains(&id))
+    }
+
+    /// Returns `None` unless `id` is a member.
+    pub fn get_node(&self, id: NodeId) -> Option<&NodeConfig> {
+        (self.nodes.get(usize::try_from(id).ok()?)).filter(|_| !self.is_removed(id))
+    }
+
+    /// Yields the members.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = (NodeId, &NodeConfig)> {
+        (0..)
+            .zip(&self.nodes)
+            .filter(|&(id, _)| !self.is_removed(id))
+    }
+
+    pub fn count_members(&self) -> usize {
+        self.iter_nodes().count()
+    }
+
+    pub fn count_nodes(&self, role: Role) -> usize {
+        self.iter_nodes()
+            .filter(|(_, node)| node.role == role)
+            .count()
     }
 
     /// Whether the directory has a credential with which node `id` can run.
@@ -210,55 +186,35 @@ impl ClusterConfig {
             .exists()
     }
 
-    /// Whether `data_directory` holds the log of node `id`.
-    pub fn owns_log(&self, id: NodeId, data_directory: &Path) -> bool {
-        let path = data_directory.join(LOG_FILE_NAME);
-        path.exists() && Store::open(&path, &self.format_log_owner(id)).is_ok()
+    /// Loads the credential of `principal`.
+    pub fn create_network(&self, principal: Principal) -> Result<Network> {
+        let credential = Credential::load(self.get_directory(), principal)?;
+        let network = Network::new(credential, self.create_identity())?;
+        self.apply_revocations(&network);
+        Ok(network)
     }
 
-    pub fn count_nodes(&self, role: Role) -> usize {
-        self.nodes.iter().filter(|node| node.role == role).count()
+    /// Makes `network` refuse the revoked credentials, and those of removed nodes.
+    pub(crate) fn apply_revocations(&self, network: &Network) {
+        let removed_nodes = self.legacy.iter().flat_map(|legacy| &legacy.removed_nodes);
+        let names = removed_nodes.map(|&id| Principal::SingleNode(id).format_name());
+        (network.revocations).revoke(names.chain(self.revoked_credentials.iter().cloned()));
     }
 
-    pub fn iter_nodes(&self) -> impl Iterator<Item = (NodeId, &NodeConfig)> {
-        (0..).zip(&self.nodes)
-    }
-
-    pub fn validate(&self) -> Result<()> {
-        ensure!(
-            self.count_nodes(Role::Coordinator) > 0,
-            "a cluster needs at least one coordinator"
-        );
-        let mut addresses = HashSet::new();
-        for NodeConfig { address, .. } in &self.nodes {
-            validate_address(address)?;
-            ensure!(
-                addresses.insert(address),
-                "the address {address:?} is listed twice"
-            );
+    /// Returns what the cluster files of two members must agree on.
+    fn create_identity(&self) -> ClusterIdentity {
+        let mut members = format!("{} nodes", self.nodes.len());
+        if let Some(LegacyConfig {
+            generation,
+            removed_nodes,
+            ..
+        }) = &self.legacy
+        {
+            members += &format!(" without {removed_nodes:?} in generation {generation:?}");
         }
-        Ok(())
+        ClusterIdentity {
+            cluster_id: self.cluster_id.clone(),
+            members: Some(members),
+        }
     }
-}
-
-/// Accepts a host name or an IP address, followed by a port.
-pub fn validate_address(address: &str) -> Result<()> {
-    let is_label = |label: &str| {
-        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
-        !label.is_empty() && label.bytes().all(is_allowed)
-    };
-    let is_name = |host: &str| {
-        let mut labels = host.strip_suffix('.').unwrap_or(host).split('.');
-        // A resolver would read a number as an IP address.
-        labels.clone().all(is_label) && !labels.all(|label| label.parse::<u64>().is_ok())
-    };
-    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
-        port.parse::<u16>().is_ok_and(|port| port != 0)
-            && (address.parse::<SocketAddr>().is_ok() || is_name(host))
-    });
-    ensure!(
-        is_valid,
-        "the address {address:?} is not HOST:PORT; write an IPv6 address in brackets"
-    );
-    Ok(())
 }

@@ -1,9 +1,9 @@
 //! Worker and coordinator processes, their connections, the replicated log and its client.
 
 pub mod api;
+mod atomic_file;
 pub mod client;
 pub mod config;
-mod generation;
 pub mod launcher;
 pub mod local;
 pub mod log;
@@ -21,7 +21,6 @@ mod wire;
 mod worker;
 
 pub use fleetcheck_protocol::{NodeId, RunId};
-pub use generation::Generation;
 #[cfg(feature = "fuzzing")]
 pub use raft::fuzzing;
 pub use store::{BackupSummary, LogCopy, read_backup_cluster};

@@ -1,12 +1,8 @@
 //! One coordinator or worker process.
 
-use std::collections::BTreeSet;
-use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,18 +16,16 @@ use tokio::time::{sleep, timeout};
 
 use crate::NodeId;
 use crate::config::{ClusterConfig, Role};
-use crate::net::{Acceptor, BuildCheck, Network, PeerKind, Principal, Service};
-use crate::raft::{Disk, LogMember, OutdatedLog, rename_outdated_log, report_loading};
+use crate::net::{Acceptor, BuildCheck, Network, Principal, Service};
+use crate::raft::{Disk, LegacyLog, LogMember};
 use crate::scheduler::{Scheduler, can_lose_every_worker};
 use crate::server::Server;
 use crate::store::{ForeignLog, Store};
 use crate::worker::{WorkerContext, WorkerHandle};
 
-const LOG_FILE_NAME: &str = "log.redb";
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// Connections wait for a log that opens within this time.
-const LOADING_REPORT_DELAY: Duration = Duration::from_millis(300);
+const REVOCATION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct NodeOptions {
     pub config: ClusterConfig,
@@ -64,7 +58,7 @@ fn mark_log_failure(error: anyhow::Error) -> anyhow::Error {
 
 /// The receivers of a node's connections.
 struct Services {
-    acceptor: Arc<Acceptor>,
+    acceptor: Acceptor,
     server: Server,
     worker: WorkerHandle,
 }
@@ -75,47 +69,33 @@ pub struct ClusterNode {
     member: Arc<LogMember>,
     /// The node stops if one of them panics. Without it, the node would look healthy and do no work.
     tasks: JoinSet<()>,
-    log_path: PathBuf,
 }
 
 impl ClusterNode {
     pub fn start(options: NodeOptions) -> Result<Self> {
         let memory_pool = MemoryPool::new(options.memory_limit);
         let runtime = create_runtime(options.thread_count, memory_pool.clone())?;
-        let log_path = options.data_directory.join(LOG_FILE_NAME);
         let mut tasks = JoinSet::new();
-        let member =
-            runtime.block_on(start_services(options, &log_path, memory_pool, &mut tasks))?;
+        let member = runtime.block_on(start_services(options, memory_pool, &mut tasks))?;
         Ok(Self {
             runtime,
             member,
             tasks,
-            log_path,
         })
     }
 
-    /// Runs until the log fails, a task panics or the leader refuses this node, and returns the cause. If the log is
-    /// outdated, the process executes its command line again.
+    /// Runs until the log fails or a task panics, and returns the cause.
     pub fn run(self) -> anyhow::Error {
         let (runtime, member, mut tasks) = (self.runtime, self.member, self.tasks);
-        let running_member = member.clone();
-        let log_task = runtime.spawn(async move { running_member.run().await });
+        let log_task = runtime.spawn(async move { member.run().await });
         let result = runtime.block_on(async {
             tokio::select! {
                 result = log_task => result,
                 error = wait_for_panic(&mut tasks) => Err(error),
             }
         });
-        let error = result.unwrap_or_else(anyhow::Error::new);
-        if !error.is::<OutdatedLog>() {
-            runtime.shutdown_background();
-            return error;
-        }
-        let runs = runtime.block_on(member.read_store(Store::list_checksums));
         runtime.shutdown_background();
-        let run_count = runs.ok().map(|runs| runs.len());
-        let Err(restart_error) = restart_without_log(&self.log_path, run_count, &error);
-        anyhow::Error::new(restart_error).context(format!("{error}, and cannot be replaced"))
+        result.unwrap_or_else(anyhow::Error::new)
     }
 }
 
@@ -141,54 +121,52 @@ pub(crate) async fn wait_for_panic(tasks: &mut JoinSet<()>) -> JoinError {
     std::future::pending().await
 }
 
-/// Renames the log, because it may hold results that no other node has.
-fn restart_without_log(
-    log_path: &Path,
-    run_count: Option<usize>,
-    cause: &anyhow::Error,
-) -> io::Result<Infallible> {
-    let new_path = rename_outdated_log(log_path)?;
-    tracing::warn!(path = %new_path.display(), run_count, "{cause}; renamed it, and restarting");
-    Err(restart_process())
-}
-
-fn restart_process() -> io::Error {
-    // The path of a binary that was replaced no longer exists.
-    let program = std::env::current_exe().ok().filter(|path| path.exists());
-    let mut command = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()));
-    command.arg0(std::env::args_os().next().unwrap_or_default());
-    command.args(std::env::args_os().skip(1)).exec()
+/// Opens the log of `node_id`. The log of an earlier release may show that `config` lists removed nodes.
+fn open_logs(
+    config: &mut ClusterConfig,
+    node_id: NodeId,
+    data_directory: &Path,
+) -> Result<(Store, Option<LegacyLog>)> {
+    let (path, legacy_path) = config.get_log_paths(&std::path::absolute(data_directory)?);
+    let owner = |kind| format!("{kind} {node_id} of cluster {}", config.cluster_id);
+    let store = Store::open(&path, &owner("member"))?;
+    let legacy_log = legacy_path.map(|path| LegacyLog::load(&path, &owner("node"), &store));
+    let legacy_log = legacy_log.transpose()?.flatten();
+    if let Some((log, legacy)) = legacy_log.as_ref().zip(config.legacy.as_mut())
+        && let Some(members) = log.find_members(&legacy.generation)
+    {
+        let nodes = 0..config.nodes.len() as NodeId;
+        let removed_nodes = nodes.filter(|node| !members.contains(node)).collect();
+        if !legacy.removed_nodes.is_superset(&removed_nodes) {
+            legacy.removed_nodes.extend(removed_nodes);
+            tracing::warn!(
+                "the cluster file lists removed nodes, which a node with an empty disk takes for members; \
+                 stop all nodes, and add `removed_nodes = {:?}` to the top of their files",
+                Vec::from_iter(&legacy.removed_nodes)
+            );
+        }
+    }
+    Ok((store, legacy_log))
 }
 
 async fn start_services(
     options: NodeOptions,
-    log_path: &Path,
     memory_pool: Arc<MemoryPool>,
     tasks: &mut JoinSet<()>,
 ) -> Result<Arc<LogMember>> {
-    let (config, node_id) = (options.config, options.node_id);
-    let node = (config.get_node(node_id).cloned())
-        .with_context(|| format!("the cluster file has no node {node_id}"))?;
-    let owner = config.format_log_owner(node_id);
+    let (mut config, node_id) = (options.config, options.node_id);
     let principal = Principal::select_for_node(config.get_directory(), node_id);
-    let mut network = Network::load(config.get_directory(), principal)?;
+    let mut network = config.create_network(principal)?;
     network.builds = Arc::new(BuildCheck::new(options.build_id));
-    let acceptor = Arc::new(Acceptor::load(
-        config.get_directory(),
-        principal,
-        network.clone(),
-    )?);
-    let removed_nodes = config.read_removed_nodes()?;
-    for &node in &removed_nodes {
-        network.revocations.revoke_node(node);
-    }
+    let acceptor = Acceptor::load(config.get_directory(), principal, network.clone())?;
     options.listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(options.listener)?;
-    let (has_log, path) = (log_path.exists(), log_path.to_owned());
-    let store = tokio::select! {
-        store = tokio::task::spawn_blocking(move || Store::open(&path, &owner)) => store?.map_err(mark_log_failure)?,
-        never = answer_while_loading(&listener, &acceptor, &removed_nodes), if has_log => match never {},
-    };
+    let (store, legacy_log) =
+        open_logs(&mut config, node_id, &options.data_directory).map_err(mark_log_failure)?;
+    let node = (config.get_node(node_id).cloned())
+        .with_context(|| format!("node {node_id} is no member of the cluster"))?;
+    config.apply_revocations(&network);
+    tasks.spawn(track_revocations(config.clone(), network.clone()));
     let cluster_id = config.cluster_id.clone();
     let may_search = node.role == Role::Worker
         || can_lose_every_worker(
@@ -196,16 +174,17 @@ async fn start_services(
             config.count_nodes(Role::Coordinator),
         );
     let (disk, builds) = (Disk::start(store)?, network.builds.clone());
-    let member = LogMember::load(node_id, config, disk, Arc::new(network.clone()), builds)
-        .await
-        .map_err(mark_log_failure)?;
+    let member = LogMember::load(
+        node_id,
+        config,
+        disk,
+        Arc::new(network.clone()),
+        builds,
+        legacy_log,
+    )
+    .await
+    .map_err(mark_log_failure)?;
     tracing::info!(node_id, role = %node.role, address = node.address, build = options.build_id, "started");
-    tasks.spawn(
-        member
-            .membership
-            .clone()
-            .revoke_removed_nodes(network.revocations.clone()),
-    );
 
     let context = WorkerContext {
         node_id,
@@ -233,25 +212,23 @@ async fn start_services(
     Ok(member)
 }
 
-/// Tells the other nodes that this one has a log, for as long as it verifies that log.
-async fn answer_while_loading(
-    listener: &TcpListener,
-    acceptor: &Arc<Acceptor>,
-    removed_nodes: &BTreeSet<NodeId>,
-) -> Infallible {
-    sleep(LOADING_REPORT_DELAY).await;
-    let mut connections = JoinSet::new();
+/// Applies the revocations that the operator adds to the cluster file.
+async fn track_revocations(config: ClusterConfig, network: Network) {
+    let (config, mut last_error) = (Arc::new(config), None);
     loop {
-        let (socket, _) = accept_socket(listener).await;
-        let (acceptor, removed_nodes) = (acceptor.clone(), removed_nodes.clone());
-        connections.spawn(async move {
-            let handshake = acceptor.accept_connection(socket, &removed_nodes);
-            match timeout(HANDSHAKE_TIMEOUT, handshake).await?? {
-                (Service::Log, stream, _) => report_loading(stream).await,
-                _ => Ok(()),
-            }
-        });
-        while connections.try_join_next().is_some() {}
+        sleep(REVOCATION_POLL_INTERVAL).await;
+        let config = config.clone();
+        let Ok(result) = tokio::task::spawn_blocking(move || config.reload()).await else {
+            return;
+        };
+        let error = (result
+            .map(|current| current.apply_revocations(&network))
+            .err())
+        .map(|error| format!("{error:#}"));
+        if let Some(error) = error.as_ref().filter(|_| error != last_error) {
+            tracing::warn!("cannot read new revocations: {error}");
+        }
+        last_error = error;
     }
 }
 
@@ -280,15 +257,10 @@ async fn accept_connections(listener: TcpListener, services: Arc<Services>) {
 
 impl Services {
     async fn serve_connection(&self, socket: TcpStream) -> io::Result<()> {
-        let removed_nodes = self.server.member.membership.list_removed_nodes();
-        let handshake = self.acceptor.accept_connection(socket, &removed_nodes);
+        let handshake = self.acceptor.accept_connection(socket);
         let (service, stream, peer_kind) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         match service {
-            Service::Client => {
-                self.server
-                    .serve_connection(stream, peer_kind == PeerKind::Member)
-                    .await?
-            }
+            Service::Client => self.server.serve_connection(stream).await?,
             Service::Log => {
                 let log_service = self.server.member.service.clone();
                 log_service.serve_connection(stream).await?
@@ -327,7 +299,7 @@ pub fn bind_listener(address: &str) -> Result<std::net::TcpListener> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::config::{NodeConfig, VoterPolicy};
+    use crate::config::NodeConfig;
 
     #[test]
     fn a_panic_in_a_task_stops_the_node() {
@@ -338,7 +310,7 @@ mod tests {
             address: listener.local_addr().unwrap().to_string(),
         }];
         let mut node = ClusterNode::start(NodeOptions {
-            config: ClusterConfig::create(directory.path(), nodes, VoterPolicy::All, true).unwrap(),
+            config: ClusterConfig::create(directory.path(), nodes, true).unwrap(),
             node_id: 0,
             build_id: "test",
             data_directory: directory.path().to_owned(),

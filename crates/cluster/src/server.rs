@@ -12,9 +12,10 @@ use std::time::Duration;
 use fleetcheck_protocol::status::LiveStatus;
 use tokio::time::{Instant, timeout};
 
+use crate::RunId;
 use crate::api::{
-    ATTEMPT_TIMEOUT, ClusterStatus, LOCATE_WAIT, MAX_FRAME_BYTES, MAX_RESPONSE_BYTES, Request,
-    Response, RunStatus, summarize_run,
+    ClusterStatus, LOCATE_WAIT, MAX_FRAME_BYTES, MAX_RESPONSE_BYTES, Request, Response, RunStatus,
+    summarize_run,
 };
 use crate::log::{
     Command, Ending, LogState, ProposeError, Rejection, RequestError, RunHandle, Selection,
@@ -24,7 +25,6 @@ use crate::net::{Stream, split_into_frames};
 use crate::raft::LogMember;
 use crate::scheduler::{Scheduler, compute_max_queue_length};
 use crate::store::Store;
-use crate::{Generation, NodeId, RunId};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long the cancellation of a simulation waits for its workers to report to a new leader.
@@ -40,37 +40,12 @@ pub struct Server {
 
 impl Server {
     /// Serves one client until its connection fails.
-    pub async fn serve_connection(
-        &self,
-        stream: Stream,
-        has_node_credential: bool,
-    ) -> io::Result<()> {
+    pub async fn serve_connection(&self, stream: Stream) -> io::Result<()> {
         let (mut reader, mut writer) = split_into_frames(stream, MAX_RESPONSE_BYTES);
         reader.set_max_frame_bytes(MAX_FRAME_BYTES);
-        let mut answered_at = Instant::now();
         loop {
             let request = timeout(IDLE_TIMEOUT, reader.receive_message()).await??;
-            let result = match request {
-                Request::AddNodes(_) if !has_node_credential => Err(RequestError::Invalid(
-                    "adding nodes needs ca-key.pem or a node credential".to_owned(),
-                )),
-                // A later copy may have been refused, for a reason that no longer holds.
-                Request::AddNodes(_) | Request::RemoveNode(_)
-                    if answered_at.elapsed() >= ATTEMPT_TIMEOUT =>
-                {
-                    Ok(Response::Expired)
-                }
-                request => self.answer_request(request).await,
-            };
-            let response = match result {
-                Ok(
-                    response @ (Response::Submitted(_)
-                    | Response::Run(_)
-                    | Response::Runs(_)
-                    | Response::Deleted
-                    | Response::Restored(_)),
-                ) => (self.member.wait_for_copies().await)
-                    .map_or_else(Response::Unavailable, |()| response),
+            let response = match self.answer_request(request).await {
                 Ok(response) => response,
                 Err(RequestError::Log(ProposeError::NotLeader)) => Response::NotLeader {
                     leader_address: (self.member.watch_leader().borrow().clone())
@@ -85,7 +60,6 @@ impl Server {
                 Err(RequestError::Storage(error)) => return Err(error),
                 Err(error) => Response::Refused(error.to_string()),
             };
-            answered_at = Instant::now();
             timeout(IDLE_TIMEOUT, writer.queue_message(&response)).await??;
             drop(response);
             timeout(IDLE_TIMEOUT, writer.flush()).await??;
@@ -94,9 +68,13 @@ impl Server {
 
     async fn answer_request(&self, request: Request) -> Result<Response, RequestError> {
         if let Request::LocateLeader {
-            unreachable_leader, ..
+            may_bootstrap,
+            unreachable_leader,
         } = &request
         {
+            if *may_bootstrap {
+                self.member.request_bootstrap();
+            }
             if let Some(address) = unreachable_leader {
                 self.member.request_leadership(address);
             }
@@ -105,16 +83,15 @@ impl Server {
                 self.member.watch_leader().wait_for(Option::is_some),
             )
             .await;
+            if self.member.watch_leader().borrow().is_none() && !self.member.has_log() {
+                return Ok(Response::NoLog);
+            }
         }
         if !self.member.is_leader() && !matches!(request, Request::Ping(_)) {
             return Err(ProposeError::NotLeader.into());
         }
         match request {
-            Request::LocateLeader {
-                generation,
-                node_count,
-                ..
-            } => self.describe_leader(&generation, node_count).await,
+            Request::LocateLeader { .. } => Ok(Response::IsLeader),
             Request::SelectRuns(mut selection) => {
                 if let Selection::Runs(handles) = &mut selection {
                     *handles = self.resolve_handles(handles).await?;
@@ -138,50 +115,7 @@ impl Server {
                 deleted_count,
             } => self.restore_runs(runs, deleted_count).await,
             Request::GetStatus => self.get_status().await,
-            Request::AddNodes(nodes) => self
-                .member
-                .membership
-                .add_nodes(nodes)
-                .await
-                .map(Response::Generation),
-            Request::RemoveNode(node) => self
-                .member
-                .membership
-                .remove_node(node)
-                .await
-                .map(Response::Generation),
         }
-    }
-
-    /// Answers a client whose cluster file has `generation` and lists `node_count` nodes.
-    async fn describe_leader(
-        &self,
-        generation: &Generation,
-        node_count: NodeId,
-    ) -> Result<Response, RequestError> {
-        let (own, membership) = (self.member.get_generations(), &self.member.membership);
-        let removed_nodes = membership.list_removed_nodes();
-        // A truncated cluster file of version 1 forms a smaller cluster with the same generation.
-        let last_node = node_count.saturating_sub(1);
-        let has_every_node = self
-            .member
-            .get_cluster_config()
-            .get_node(last_node)
-            .is_some()
-            || removed_nodes.last() >= Some(&last_node)
-            || (membership.list_members().iter()).any(|member| member.node_id >= last_node);
-        if !has_every_node || !own.stored.includes(generation) {
-            return Ok(Response::OutdatedLeader);
-        }
-        let own_generation = own.get_proven();
-        // The client records a later generation for good, and a restore may have discarded this one.
-        if !generation.includes(&own_generation) {
-            self.member.confirm_leadership().await?;
-        }
-        Ok(Response::IsLeader {
-            generation: own_generation,
-            removed_nodes,
-        })
     }
 
     /// Refuses new runs, so that the remaining room is left for the results of the queue, and for deletions.
@@ -209,7 +143,7 @@ impl Server {
                 submitted_at_ms: get_unix_time_ms(),
                 ..Submission::clone(&submission)
             }),
-            term: self.member.get_unique_term(),
+            term: 0,
         };
         let id = self.member.propose_command(command).await?;
         let state = self.get_state();
@@ -384,8 +318,7 @@ impl Server {
         Ok(Response::Status(Box::new(ClusterStatus {
             leader: leader.ok_or(ProposeError::NotLeader)?,
             build_id: self.member.get_build_id().to_owned(),
-            voters: self.member.get_cluster_config().voters,
-            members: self.member.membership.list_members(),
+            members: self.member.list_members(),
             queue: state
                 .queue
                 .iter()

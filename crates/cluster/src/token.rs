@@ -6,8 +6,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::config::{ClusterConfig, validate_address, write_file_atomically};
-use crate::net::{Acceptor, BuildCheck, Credential, Network, TokenId, issue_token_credential};
+use crate::atomic_file::write_file_atomically;
+use crate::config::{ClusterConfig, validate_address};
+use crate::net::{
+    Acceptor, BuildCheck, ClusterIdentity, Credential, Network, TokenId, issue_token_credential,
+};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -34,7 +37,10 @@ impl Token {
             version: FORMAT_VERSION,
             id: id.context("the new certificate names no token")?,
             cluster_id: config.cluster_id.clone(),
-            addresses: config.nodes.iter().map(|it| it.address.clone()).collect(),
+            addresses: config
+                .iter_nodes()
+                .map(|(_, it)| it.address.clone())
+                .collect(),
             authority,
             credential,
         })
@@ -84,7 +90,11 @@ impl Token {
 
     /// Returns the endpoints of a worker of build `build_id`.
     pub fn create_endpoints(&self, build_id: &str) -> Result<(Network, Acceptor)> {
-        let mut network = Network::new(self.parse_credential()?)?;
+        let identity = ClusterIdentity {
+            cluster_id: self.cluster_id.clone(),
+            members: None,
+        };
+        let mut network = Network::new(self.parse_credential()?, identity)?;
         network.builds = Arc::new(BuildCheck::new(build_id));
         let acceptor = Acceptor::new(self.parse_credential()?, network.clone())?;
         Ok((network, acceptor))

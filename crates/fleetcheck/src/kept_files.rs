@@ -20,7 +20,7 @@ pub fn refuse_kept_file(path: &Path) -> Result<()> {
 
 /// The file need not exist: an output with such a name would make its directory unusable.
 fn classify_path(path: &Path) -> Option<&'static str> {
-    let has_sibling = |path: &Path, name| path.with_file_name(name).exists();
+    let has_sibling = |path: &Path, name: &str| path.with_file_name(name).exists();
     let is_in_data_directory = |path: &Path| {
         ["log.redb", "runs.redb", "segments"]
             .iter()
@@ -38,6 +38,7 @@ fn classify_path(path: &Path) -> Option<&'static str> {
     Some(match path.file_name()?.to_string_lossy().as_ref() {
         name if name.ends_with(".redb") || name == "runs.lock" => "a log",
         "cluster.toml" => "a cluster file",
+        "bootstrap" if has_sibling(path, "cluster.toml") => "the bootstrap file of a cluster",
         "ca.pem" | "ca-key.pem" | "node.pem" | "client.pem" => "a credential",
         name if name.starts_with("node-") && name.ends_with(".pem") => "a credential",
         "nodes.json" => "the list of a local cluster's processes",

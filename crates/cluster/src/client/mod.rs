@@ -4,7 +4,6 @@ mod backup;
 mod session;
 mod transfer;
 
-use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,10 +13,9 @@ use tokio::time::sleep;
 
 use self::session::Session;
 use crate::api::{ClusterStatus, MAX_REQUEST_MIB, Request, Response, RunStatus};
-use crate::config::{ClusterConfig, NodeConfig};
+use crate::config::ClusterConfig;
 use crate::log::{RunHandle, RunSummary, Selection, Submission};
-use crate::net::{Network, Principal};
-use crate::{Generation, NodeId};
+use crate::net::Principal;
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_REQUEST_TIME: Duration = Duration::from_millis(800);
@@ -77,7 +75,7 @@ impl Client {
 
     /// Loads the credential of `principal`, for a machine that has only the node credential.
     pub fn with_principal(config: &ClusterConfig, principal: Principal) -> anyhow::Result<Self> {
-        let network = Network::load(config.get_directory(), principal)?;
+        let network = config.create_network(principal)?;
         let runtime = (tokio::runtime::Builder::new_current_thread().enable_all()).build()?;
         Ok(Self {
             runtime: ClientRuntime(Some(runtime)),
@@ -166,21 +164,6 @@ impl Client {
         })
     }
 
-    /// Adds `nodes`, and returns the new generation.
-    pub fn add_nodes(
-        &mut self,
-        nodes: BTreeMap<NodeId, NodeConfig>,
-    ) -> Result<Generation, ClientError> {
-        self.call(Request::AddNodes(nodes), extract_generation)
-    }
-
-    /// Removes `node` from the cluster for good. Returns the new generation.
-    pub fn remove_node(&mut self, node: NodeId) -> Result<Generation, ClientError> {
-        let generation = self.call(Request::RemoveNode(node), extract_generation)?;
-        self.session.record_nodes(&generation, &[node].into());
-        Ok(generation)
-    }
-
     fn call<T>(
         &mut self,
         request: Request,
@@ -226,17 +209,10 @@ fn extract_run(response: Response) -> Option<RunStatus> {
     }
 }
 
-fn extract_generation(response: Response) -> Option<Generation> {
-    match response {
-        Response::Generation(generation) => Some(generation),
-        _ => None,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::config::{Role, VoterPolicy};
+    use crate::config::{NodeConfig, Role};
 
     /// The blocking task stands for a name lookup that gets no answer.
     #[test]
@@ -246,7 +222,7 @@ mod tests {
             role: Role::Coordinator,
             address: "127.0.0.1:1".to_owned(),
         };
-        let config = ClusterConfig::create(directory.path(), vec![node], VoterPolicy::All, false);
+        let config = ClusterConfig::create(directory.path(), vec![node], false);
         let client = Client::new(&config.unwrap()).unwrap();
         let (sender, receiver) = std::sync::mpsc::sync_channel(0);
         client.runtime.spawn_blocking(move || {

@@ -1,6 +1,6 @@
 //! Finds the leader, and repeats a request until a leader answers it.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::io;
 use std::time::Duration;
 
@@ -13,9 +13,9 @@ use tokio::time::{Instant, interval, sleep, timeout};
 use super::ClientError;
 use super::transfer::TransferMonitor;
 use crate::api::{ATTEMPT_TIMEOUT, LOCATE_WAIT, MAX_RESPONSE_BYTES, Request, Response};
+use crate::atomic_file::remove_file_durably;
 use crate::config::{ClusterConfig, Role};
 use crate::net::{FrameReader, FrameWriter, Network, PING_BYTES, Service, split_into_frames};
-use crate::{Generation, NodeId};
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// A search for the leader asks `PROBES_PER_INTERVAL` more nodes after each interval.
@@ -63,10 +63,7 @@ pub struct Session {
     network: Network,
     /// Coordinators first, then workers in random order.
     addresses: Vec<String>,
-    /// Its generation is the latest that the file or a leader has shown.
     config: ClusterConfig,
-    /// Their credentials are refused, and `addresses` lacks them.
-    removed_nodes: BTreeSet<NodeId>,
     leader: Option<Connection>,
     /// The last leader that a node has named, and since when it has not answered. It outlasts a request.
     silent_leader: Option<(String, Instant)>,
@@ -85,7 +82,6 @@ impl Session {
             network,
             addresses: Vec::new(),
             config: config.clone(),
-            removed_nodes: BTreeSet::new(),
             leader: None,
             silent_leader: None,
             ping_phase: None,
@@ -99,45 +95,27 @@ impl Session {
 
     /// The cluster file may have changed since this client started.
     fn load_nodes(&mut self) {
-        let current = ClusterConfig::load(&self.config.path);
-        match current.and_then(|current| Ok((current.nodes, self.config.read_removed_nodes()?))) {
-            Ok((nodes, removed_nodes)) => {
-                if nodes.starts_with(&self.config.nodes) {
-                    self.config.nodes = nodes;
-                }
-                self.revoke_nodes(&removed_nodes);
-            }
+        match self.config.reload() {
+            Ok(current) => self.config = current,
             Err(error) => tracing::debug!("{error:#}"),
         }
-        let nodes = (self.config.iter_nodes()).filter(|(id, _)| !self.removed_nodes.contains(id));
-        let mut nodes = Vec::from_iter(nodes.map(|(_, node)| node));
+        self.config.apply_revocations(&self.network);
+        let mut nodes = Vec::from_iter(self.config.iter_nodes().map(|(_, node)| node));
         nodes.shuffle(&mut rand::rng());
         nodes.sort_by_key(|node| node.role != Role::Coordinator);
         self.addresses = nodes.iter().map(|node| node.address.clone()).collect();
     }
 
-    fn revoke_nodes(&mut self, nodes: &BTreeSet<NodeId>) {
-        for &id in nodes {
-            self.removed_nodes.insert(id);
-            self.network.revocations.revoke_node(id);
-            if let Some(node) = self.config.get_node(id) {
-                self.addresses.retain(|address| *address != node.address);
-            }
-        }
-    }
-
-    /// Adopts what a leader knows of the nodes. The cluster file keeps it for later clients, which
-    /// then refuse an outdated leader too.
-    pub fn record_nodes(&mut self, generation: &Generation, removed_nodes: &BTreeSet<NodeId>) {
-        let is_later = self.config.generation.advance_to(generation);
-        if is_later || !removed_nodes.is_subset(&self.removed_nodes) {
-            self.revoke_nodes(removed_nodes);
-            if let Err(error) = self
-                .config
-                .record_change(generation, &[].into(), removed_nodes)
-            {
-                tracing::warn!("{error:#}; copy the current cluster file to this machine");
-            }
+    /// A leader shows that the log exists. With the file, a client would create another after a wipe.
+    fn remove_bootstrap_file(&self) {
+        let path = self.config.get_bootstrap_path();
+        if let Err(error) = remove_file_durably(&path)
+            && path.exists()
+        {
+            tracing::warn!(
+                "cannot delete {}: {error}; delete it yourself",
+                path.display()
+            );
         }
     }
 
@@ -167,10 +145,6 @@ impl Session {
                 Some(Ok(Response::Overloaded(message))) => {
                     return Err(ClientError::Overloaded(message));
                 }
-                Some(Ok(Response::Unavailable(cause))) => {
-                    (self.leader, self.detail) = (Some(leader), Some(cause));
-                    continue;
-                }
                 Some(Ok(Response::LostRun(run))) => return Err(ClientError::LostRun(run)),
                 Some(Ok(response)) => {
                     if let Some(value) = extract(response) {
@@ -189,14 +163,7 @@ impl Session {
     /// Lists the addresses of the nodes that do not answer within `max_wait`.
     pub async fn list_silent_addresses(&self, max_wait: Duration) -> Vec<String> {
         let probes = self.addresses.iter().map(async |address| {
-            let probe = probe_node(
-                &self.network,
-                address,
-                &self.config,
-                &self.transfers,
-                None,
-                false,
-            );
+            let probe = probe_node(&self.network, address, false, &self.transfers, None, false);
             let has_answered = matches!(timeout(max_wait, probe).await, Ok(Ok(_)));
             (!has_answered).then(|| address.clone())
         });
@@ -206,15 +173,16 @@ impl Session {
     /// Asks a growing number of nodes at once, so that dead and paused ones cost little time.
     async fn find_leader(&mut self) -> Connection {
         self.load_nodes();
+        let may_bootstrap = self.config.get_bootstrap_path().exists();
         let ping_phase = &mut self.ping_phase;
-        let (network, config, transfers) = (&self.network, &self.config, &self.transfers);
+        let (network, transfers) = (&self.network, &self.transfers);
         let probe = async |address: String, unreachable_leader, sends_large_ping: bool| {
             let probe = timeout(
                 LOCATE_WAIT + ATTEMPT_TIMEOUT * (1 + u32::from(sends_large_ping)),
                 probe_node(
                     network,
                     &address,
-                    config,
+                    may_bootstrap,
                     transfers,
                     unreachable_leader,
                     sends_large_ping,
@@ -229,10 +197,11 @@ impl Session {
         let mut ticks = interval(PROBE_INTERVAL);
         let silent_leader = &mut self.silent_leader;
         let mut is_reporting = false;
-        let (connection, generation, removed_nodes) = loop {
+        let connection = loop {
             let addresses: Vec<String> = tokio::select! {
                 _ = ticks.tick() => (&mut candidates).take(PROBES_PER_INTERVAL).cloned().collect(),
                 Some((address, result, has_pinged)) = probes.next() => {
+                    let address: String = address;
                     in_flight.remove(&address);
                     if Result::is_ok(&result) {
                         silent_leader.take_if(|(leader, _)| *leader == address);
@@ -241,9 +210,7 @@ impl Session {
                         }
                     }
                     match result {
-                        Ok((connection, Response::IsLeader { generation, removed_nodes })) => {
-                            break (connection, generation, removed_nodes);
-                        }
+                        Ok((connection, Response::IsLeader)) => break connection,
                         Ok((_, Response::NotLeader { leader_address })) => {
                             self.detail = Some(format!("{address} is up, but does not lead"));
                             if let Some(named) = &leader_address {
@@ -253,7 +220,7 @@ impl Session {
                             leader_address.into_iter().collect()
                         }
                         Ok(_) => {
-                            self.detail = Some(format!("{address} leads an outdated log"));
+                            self.detail = Some(describe_missing_log(&address, may_bootstrap));
                             Vec::new()
                         }
                         Err(error) => {
@@ -284,15 +251,29 @@ impl Session {
         };
         drop(probes);
         self.silent_leader = None;
-        self.record_nodes(&generation, &removed_nodes);
+        // The directory may now belong to a new cluster.
+        if may_bootstrap && self.config.reload().is_ok() {
+            self.remove_bootstrap_file();
+        }
         connection
     }
+}
+
+fn describe_missing_log(address: &str, may_bootstrap: bool) -> String {
+    let advice = match may_bootstrap {
+        true => "the log is created once a coordinator and two thirds of the nodes are up",
+        false => {
+            "a new cluster needs one client command in the directory of `cluster init`; if every disk \
+             is lost, create a new cluster and run `cluster restore`"
+        }
+    };
+    format!("{address} is up, but has no log; {advice}")
 }
 
 async fn probe_node(
     network: &Network,
     address: &str,
-    config: &ClusterConfig,
+    may_bootstrap: bool,
     transfers: &TransferMonitor,
     unreachable_leader: Option<String>,
     sends_large_ping: bool,
@@ -308,8 +289,7 @@ async fn probe_node(
     }
     let response = connection
         .call(&Request::LocateLeader {
-            generation: config.generation.clone(),
-            node_count: config.nodes.len() as NodeId,
+            may_bootstrap,
             unreachable_leader,
         })
         .await?;

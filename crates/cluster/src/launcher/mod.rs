@@ -7,7 +7,7 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use fleetcheck_protocol::status::WorkerState;
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +15,9 @@ use self::commands::CommandFactory;
 use self::processes::ProcessGroup;
 pub use self::processes::bind_to_parent;
 use crate::api::ClusterStatus;
+use crate::atomic_file::write_file_atomically;
 use crate::client::{self, Client};
-use crate::config::{ClusterConfig, NodeConfig, Role, VoterPolicy, write_file_atomically};
+use crate::config::{ClusterConfig, NodeConfig, Role};
 use crate::node::{bind_listener, raise_file_limit};
 
 pub const DEFAULT_COORDINATOR_COUNT: usize = 3;
@@ -65,7 +66,7 @@ fn rebind_listener(address: &str) -> Result<TcpListener> {
 pub struct LocalCluster {
     pub config: ClusterConfig,
     pub client: Client,
-    /// By node id.
+    /// In the order of their ids.
     pub nodes: Vec<LaunchedNode>,
     processes: ProcessGroup,
 }
@@ -83,8 +84,7 @@ impl LocalCluster {
             nodes.push(NodeConfig { role, address });
             listeners.push(listener);
         }
-        let config =
-            ClusterConfig::create(&options.nodes_directory, nodes, VoterPolicy::All, true)?;
+        let config = ClusterConfig::create(&options.nodes_directory, nodes, true)?;
         Self::start_nodes(config, listeners, options)
     }
 
@@ -92,9 +92,8 @@ impl LocalCluster {
     pub fn start(config: ClusterConfig, options: &LaunchOptions) -> Result<Self> {
         raise_file_limit();
         let listeners = config
-            .nodes
-            .iter()
-            .map(|node| rebind_listener(&node.address));
+            .iter_nodes()
+            .map(|(_, node)| rebind_listener(&node.address));
         let listeners = listeners.collect::<Result<_>>()?;
         Self::start_nodes(config, listeners, options)
     }
@@ -107,16 +106,25 @@ impl LocalCluster {
         let nodes_file = options.data_directory.join("nodes.json");
         _ = std::fs::remove_file(&nodes_file);
         let factory = CommandFactory::new(&config, options)?;
-        let directories: Vec<_> = (0..listeners.len())
-            .map(|id| factory.get_directory(id))
-            .collect();
-        // Node 0 forms the cluster from the nodes that answer it, so it starts last.
-        let commands = (listeners.into_iter().enumerate().rev())
+        let ids = Vec::from_iter(config.iter_nodes().map(|(id, _)| id as usize));
+        let directories = Vec::from_iter(ids.iter().map(|&id| factory.get_directory(id)));
+        let has_log = |directory: &PathBuf| {
+            let (path, legacy_path) = config.get_log_paths(directory);
+            path.exists() || legacy_path.is_some_and(|path| path.exists())
+        };
+        ensure!(
+            config.get_bootstrap_path().exists() || directories.iter().any(has_log),
+            "{} has no log of the cluster {}; pass its --data-dir, or create a new cluster in an empty directory",
+            options.nodes_directory.display(),
+            config.path.display()
+        );
+        // Node 0 is the first candidate, so it starts last.
+        let commands = (ids.into_iter().zip(listeners).rev())
             .map(move |(id, listener)| factory.create_command(id, listener));
         let processes = ProcessGroup::start(commands)?;
         let pids = processes.pids.iter().rev();
-        let nodes = (config.nodes.iter().zip(pids).zip(directories))
-            .map(|((node, &pid), data_dir)| LaunchedNode {
+        let nodes = (config.iter_nodes().zip(pids).zip(directories))
+            .map(|(((_, node), &pid), data_dir)| LaunchedNode {
                 role: node.role,
                 pid,
                 data_dir,
@@ -186,8 +194,7 @@ impl LocalCluster {
             return Some("every worker has exited".to_owned());
         }
         let (exited_count, node_count) = (exited.len(), self.nodes.len());
-        // Dead voters are demoted until two thirds of the nodes remain, and half of those may fail.
-        (node_count - exited_count <= node_count / 3)
+        (2 * exited_count >= node_count)
             .then(|| format!("{exited_count} of {node_count} nodes have exited"))
     }
 }

@@ -1,7 +1,7 @@
 //! The certificates and keys of a cluster.
 //!
 //! A cluster has its own certificate authority, which signs one certificate for all clients. It also
-//! signs one for each node, which the removal of that node revokes, or on request one for all nodes,
+//! signs one for each node, or on request one for all nodes,
 //! and its key is then discarded. It also signs worker tokens. Certificates name no host.
 
 use std::fmt;
@@ -18,9 +18,10 @@ use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::NodeId;
-use crate::config::write_file_atomically;
+use crate::atomic_file::write_file_atomically;
 
 const AUTHORITY_FILE_NAME: &str = "ca.pem";
 const AUTHORITY_KEY_FILE_NAME: &str = "ca-key.pem";
@@ -72,8 +73,6 @@ pub enum Principal {
     TokenWorker,
     /// The holders of one token. Its certificate also has the name of [`Self::TokenWorker`].
     Token(TokenId),
-    /// Whoever can give a new node its credential. It connects as [`Self::Node`].
-    Operator,
 }
 
 impl Principal {
@@ -84,9 +83,9 @@ impl Principal {
         if is_shared { Self::Node } else { own }
     }
 
-    fn format_name(self) -> String {
+    pub(crate) fn format_name(self) -> String {
         match self {
-            Self::Node | Self::Operator => "node".to_owned(),
+            Self::Node => "node".to_owned(),
             Self::SingleNode(node) => format!("node-{node}"),
             Self::Client => "client".to_owned(),
             Self::TokenWorker => "token".to_owned(),
@@ -94,7 +93,7 @@ impl Principal {
         }
     }
 
-    pub(crate) fn get_path(self, directory: &Path) -> std::path::PathBuf {
+    pub fn get_path(self, directory: &Path) -> std::path::PathBuf {
         directory.join(format!("{}.pem", self.format_name()))
     }
 
@@ -103,7 +102,7 @@ impl Principal {
     }
 }
 
-/// Whether `directory` has the credential of all nodes, which no removal revokes.
+/// Whether `directory` has the credential of all nodes, instead of one for each.
 pub fn has_shared_credential(directory: &Path) -> bool {
     Principal::Node.get_path(directory).exists()
 }
@@ -146,6 +145,23 @@ pub fn issue_node_credentials(directory: &Path, nodes: std::ops::Range<NodeId>) 
         .try_for_each(|node| write_credential(directory, node, &issuer))
 }
 
+/// Replaces the credential of `principal` in `directory`. Returns the fingerprint of the previous one, if
+/// the directory had it.
+pub fn replace_credential(directory: &Path, principal: Principal) -> Result<Option<String>> {
+    let issuer = load_issuer(directory)?.with_context(|| {
+        format!("{AUTHORITY_KEY_FILE_NAME} signs credentials, but a cluster whose nodes share node.pem has none")
+    })?;
+    let path = principal.get_path(directory);
+    let previous = path.exists().then(|| read_pem(&path)).transpose()?;
+    write_credential(directory, principal, &issuer)?;
+    Ok(previous.as_ref().map(compute_fingerprint))
+}
+
+/// Returns the SHA-256 of `certificate` in hexadecimal digits.
+pub(super) fn compute_fingerprint(certificate: &CertificateDer) -> String {
+    format!("{:x}", Sha256::digest(certificate))
+}
+
 /// Returns the authority's certificate and the credential of a new token, both in PEM format.
 pub(crate) fn issue_token_credential(directory: &Path) -> Result<(String, String)> {
     let issuer = load_issuer(directory)?.with_context(|| {
@@ -158,11 +174,17 @@ pub(crate) fn issue_token_credential(directory: &Path) -> Result<(String, String
     Ok((authority, certificate.pem() + &key.serialize_pem()))
 }
 
+/// Returns the names of `certificate`, such as `node-3`.
+pub(super) fn list_names(certificate: &CertificateDer) -> Vec<String> {
+    let certificate = webpki::EndEntityCert::try_from(certificate);
+    let names = certificate.iter().flat_map(|it| it.valid_dns_names());
+    (names.filter_map(|name| Some(name.split_once('.')?.0.to_owned()))).collect()
+}
+
 /// Returns the id of the token that `certificate` belongs to, if any.
 pub(super) fn find_token_id(certificate: &CertificateDer) -> Option<TokenId> {
-    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-    let parse_name = |name: &str| name.strip_prefix("token-")?.split_once('.')?.0.parse().ok();
-    certificate.valid_dns_names().find_map(parse_name)
+    let parse_name = |name: &String| name.strip_prefix("token-")?.parse().ok();
+    list_names(certificate).iter().find_map(parse_name)
 }
 
 /// Returns `None` if the nodes share one credential.
@@ -232,18 +254,8 @@ impl Credential {
     pub fn load(directory: &Path, principal: Principal) -> Result<Self> {
         let mut roots = RootCertStore::empty();
         roots.add(read_pem(&directory.join(AUTHORITY_FILE_NAME))?)?;
-        let (certificate, key) = if principal == Principal::Operator
-            && let Some(issuer) = load_issuer(directory)?
-        {
-            let (certificate, key) = sign_credential(principal, &issuer)?;
-            (
-                certificate.into(),
-                PrivateKeyDer::Pkcs8(key.serialize_der().into()),
-            )
-        } else {
-            let path = principal.get_path(directory);
-            (read_pem(&path)?, read_pem(&path)?)
-        };
+        let path = principal.get_path(directory);
+        let (certificate, key) = (read_pem(&path)?, read_pem(&path)?);
         Ok(Self {
             roots: Arc::new(roots),
             certificate,

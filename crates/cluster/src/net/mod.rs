@@ -1,22 +1,24 @@
 //! Mutually authenticated, encrypted connections between nodes and clients.
 
-mod builds;
 mod credentials;
 mod duplex;
 mod frames;
+mod handshake;
 mod revocation;
 mod tls;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub use builds::BuildCheck;
 pub(crate) use credentials::{Credential, issue_token_credential};
 pub use credentials::{
     Principal, TokenId, generate_credentials, has_shared_credential, issue_node_credentials,
+    replace_credential,
 };
 pub use duplex::{MessageQueue, MessageSender, create_message_queue};
 pub use frames::{FrameReader, FrameWriter, split_into_frames};
+pub use handshake::{BuildCheck, ClusterIdentity};
 pub use revocation::RevocationList;
+pub(crate) use revocation::validate_credential_id;
 pub use tls::{Acceptor, Network};
 
 /// More than one Ethernet frame, because a link with a wrong MTU still carries small packets.

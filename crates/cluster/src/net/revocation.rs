@@ -1,4 +1,4 @@
-//! Closes the open connections of a node when it is removed from the cluster.
+//! Refuses revoked credentials, and closes their open connections.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -8,54 +8,68 @@ use std::task::{Context, Poll};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse, FusedFuture};
 use rustls::CommonState;
-use rustls::client::verify_server_name;
-use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::server::ParsedCertificate;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::watch;
 
-use super::credentials::find_token_id;
-use super::{ByteStream, PeerKind, Principal, Stream};
-use crate::NodeId;
+use super::credentials::{compute_fingerprint, find_token_id, list_names};
+use super::{ByteStream, PeerKind, Principal, Stream, TokenId};
+
+/// Accepts the fingerprint of a certificate, or the name of one node or one token.
+pub fn validate_credential_id(id: &str) -> anyhow::Result<()> {
+    let is_digit = |byte: u8| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
+    let is_name = |principal: Option<Principal>| principal.is_some_and(|it| it.format_name() == id);
+    let suffix = id.split_once('-').map_or("", |(_, suffix)| suffix);
+    anyhow::ensure!(
+        id.len() == 64 && id.bytes().all(is_digit)
+            || is_name(suffix.parse().ok().map(Principal::SingleNode))
+            || is_name(suffix.parse::<TokenId>().ok().map(Principal::Token)),
+        "the revoked credential {id:?} is not node-INDEX, token-ID or 64 lowercase hexadecimal digits"
+    );
+    Ok(())
+}
 
 /// The verified certificate of the other end of a connection.
 #[derive(Clone)]
-pub(super) struct PeerCertificate(CertificateDer<'static>);
+pub(super) struct PeerCertificate {
+    pub kind: PeerKind,
+    /// Its names and its fingerprint.
+    ids: Vec<String>,
+}
 
 impl PeerCertificate {
     pub fn from_session(session: &CommonState) -> io::Result<Self> {
         let certificate = session.peer_certificates().and_then(<[_]>::first);
-        Ok(Self(
-            certificate.ok_or(io::ErrorKind::PermissionDenied)?.clone(),
-        ))
-    }
-
-    pub fn has_name(&self, principal: Principal) -> bool {
-        let name = ServerName::try_from(principal.format_dns_name());
-        (ParsedCertificate::try_from(&self.0).ok().zip(name.ok()))
-            .is_some_and(|(certificate, name)| verify_server_name(&certificate, &name).is_ok())
-    }
-
-    pub fn get_kind(&self) -> PeerKind {
-        match find_token_id(&self.0) {
+        let certificate = certificate.ok_or(io::ErrorKind::PermissionDenied)?;
+        let mut ids = list_names(certificate);
+        let kind = match find_token_id(certificate) {
             Some(id) => PeerKind::Token(id),
-            None if self.has_name(Principal::Node) => PeerKind::Member,
+            None if ids.contains(&Principal::Node.format_name()) => PeerKind::Member,
             None => PeerKind::Client,
-        }
+        };
+        ids.push(compute_fingerprint(certificate));
+        Ok(Self { kind, ids })
     }
 
-    pub fn is_any_of(&self, nodes: &BTreeSet<NodeId>) -> bool {
-        (nodes.iter()).any(|&node| self.has_name(Principal::SingleNode(node)))
+    fn is_any_of(&self, ids: &BTreeSet<String>) -> bool {
+        self.ids.iter().any(|id| ids.contains(id))
     }
 }
 
-/// The nodes whose connections are closed. Clones share the list.
+/// The names and fingerprints of the revoked certificates. Clones share the list.
 #[derive(Clone, Default)]
-pub struct RevocationList(watch::Sender<BTreeSet<NodeId>>);
+pub struct RevocationList(watch::Sender<BTreeSet<String>>);
 
 impl RevocationList {
-    pub fn revoke_node(&self, node: NodeId) {
-        self.0.send_if_modified(|nodes| nodes.insert(node));
+    pub fn revoke(&self, ids: impl IntoIterator<Item = String>) {
+        self.0.send_if_modified(|revoked| {
+            let previous_count = revoked.len();
+            revoked.extend(ids);
+            revoked.len() > previous_count
+        });
+    }
+
+    pub(super) fn contains(&self, peer: &PeerCertificate) -> bool {
+        peer.is_any_of(&self.0.borrow())
     }
 
     /// Makes every operation on `stream` fail once `peer` is revoked, a pending one too.
@@ -68,7 +82,7 @@ impl RevocationList {
             let (list, peer) = (self.clone(), peer.clone());
             let wait = async move {
                 let mut receiver = list.0.subscribe();
-                _ = receiver.wait_for(|nodes| peer.is_any_of(nodes)).await;
+                _ = receiver.wait_for(|ids| peer.is_any_of(ids)).await;
             };
             Revocation(wait.boxed().fuse())
         };
@@ -85,7 +99,7 @@ struct Revocation(Fuse<BoxFuture<'static, ()>>);
 impl Revocation {
     fn check_access(&mut self, context: &mut Context) -> io::Result<()> {
         if self.0.is_terminated() || self.0.poll_unpin(context).is_ready() {
-            let message = "the peer was removed from the cluster";
+            let message = "the credential of the peer is revoked";
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
         }
         Ok(())

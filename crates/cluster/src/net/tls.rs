@@ -1,6 +1,5 @@
 //! TLS handshakes.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -10,14 +9,13 @@ use rustls::crypto::CryptoProvider;
 use rustls::pki_types::ServerName;
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ServerConfig};
-use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::credentials::{Credential, Principal};
+use super::handshake::{ClusterIdentity, Hello, Refusal};
 use super::revocation::{PeerCertificate, RevocationList};
-use super::{BuildCheck, PeerKind, Service, Stream};
-use crate::NodeId;
+use super::{BuildCheck, ByteStream, PeerKind, Service, Stream};
 
 const SERVICES: [Service; 4] = [
     Service::Client,
@@ -29,7 +27,7 @@ const SERVICES: [Service; 4] = [
 /// Returns the ALPN name of `service`. Its number changes with the messages of clients, which may
 /// be of any build.
 fn get_protocol_name(service: Service) -> Vec<u8> {
-    format!("fleetcheck/4/{service:?}").into_bytes()
+    format!("fleetcheck/5/{service:?}").into_bytes()
 }
 
 #[expect(
@@ -44,18 +42,14 @@ fn create_provider() -> Arc<CryptoProvider> {
 #[derive(Clone)]
 pub struct Network {
     connector: TlsConnector,
+    identity: ClusterIdentity,
     /// A node must set this. A client does not use it.
     pub builds: Arc<BuildCheck>,
     pub revocations: RevocationList,
 }
 
 impl Network {
-    /// Uses the credential of `principal` in `directory`.
-    pub fn load(directory: &Path, principal: Principal) -> Result<Self> {
-        Self::new(Credential::load(directory, principal)?)
-    }
-
-    pub(crate) fn new(credential: Credential) -> Result<Self> {
+    pub(crate) fn new(credential: Credential, identity: ClusterIdentity) -> Result<Self> {
         let mut config = ClientConfig::builder_with_provider(create_provider())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(credential.roots)
@@ -64,6 +58,7 @@ impl Network {
         let connector = TlsConnector::from(Arc::new(config));
         Ok(Self {
             connector,
+            identity,
             builds: Arc::default(),
             revocations: RevocationList::default(),
         })
@@ -90,14 +85,36 @@ impl Network {
             if !is_protocol_mismatch(&error) {
                 return error;
             }
-            (self.builds).record_mismatch(address, "another version of fleetcheck".to_owned())
+            let refusal = Refusal::Build("another version of fleetcheck".to_owned());
+            self.builds.record_refusal(address, refusal)
         })?;
         let certificate = PeerCertificate::from_session(stream.get_ref().1)?;
-        let mut stream = self.revocations.guard_stream(stream, &certificate);
-        if service != Service::Client && !self.builds.compare_builds(&mut stream, address).await? {
-            return Err(self.builds.record_refusal(address));
+        self.exchange_hellos(stream, &certificate, service, address)
+            .await
+    }
+
+    /// `peer` names the other end in messages.
+    async fn exchange_hellos(
+        &self,
+        mut stream: impl ByteStream + 'static,
+        certificate: &PeerCertificate,
+        service: Service,
+        peer: &str,
+    ) -> io::Result<Stream> {
+        let mut own = Hello {
+            identity: self.identity.clone(),
+            build_id: Some(self.builds.get_build_id().to_owned()),
+            is_receiver_revoked: self.revocations.contains(certificate),
+        };
+        if service == Service::Client {
+            (own.identity.members, own.build_id) = (None, None);
         }
-        Ok(stream)
+        let received = own.exchange(&mut stream).await?;
+        if let Some(refusal) = own.find_refusal(received) {
+            return Err(self.builds.record_refusal(peer, refusal));
+        }
+        self.builds.record_acceptance(peer);
+        Ok(self.revocations.guard_stream(stream, certificate))
     }
 }
 
@@ -138,29 +155,28 @@ impl Acceptor {
     pub async fn accept_connection(
         &self,
         socket: TcpStream,
-        removed_nodes: &BTreeSet<NodeId>,
     ) -> io::Result<(Service, Stream, PeerKind)> {
         socket.set_nodelay(true)?;
         let peer = socket.peer_addr()?.ip().to_string();
-        let mut stream = self.acceptor.accept(socket).await?;
+        let stream = self.acceptor.accept(socket).await?;
         let session = stream.get_ref().1;
         let certificate = PeerCertificate::from_session(session)?;
-        let peer_kind = certificate.get_kind();
+        let peer_kind = certificate.kind;
         let service = SERVICES
             .into_iter()
             .find(|&service| session.alpn_protocol() == Some(&get_protocol_name(service)))
             .filter(|&service| peer_kind.may_use(service))
             .ok_or(io::ErrorKind::PermissionDenied)?;
-        if certificate.is_any_of(removed_nodes) {
-            // The orderly end of the session tells the node of its removal.
-            stream.shutdown().await?;
-            return Err(io::ErrorKind::PermissionDenied.into());
-        }
-        let mut stream = self.network.revocations.guard_stream(stream, &certificate);
-        let (builds, peer) = (&self.network.builds, format!("a node at {peer}"));
-        if service != Service::Client && !builds.compare_builds(&mut stream, &peer).await? {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
+        let kind = if service == Service::Client {
+            "client"
+        } else {
+            "node"
+        };
+        let peer = format!("a {kind} at {peer}");
+        let stream = (self
+            .network
+            .exchange_hellos(stream, &certificate, service, &peer))
+        .await?;
         Ok((service, stream, peer_kind))
     }
 }

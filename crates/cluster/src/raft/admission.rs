@@ -2,15 +2,13 @@
 //!
 //! A node cannot tell whether its disk was wiped or rolled back, so it distrusts its log after
 //! every start. It acknowledges nothing until it is *admitted*, and it does not vote until it has
-//! then caught up, which makes it *confirmed*. There are two ways to be admitted:
+//! then caught up, which makes it *confirmed*.
 //!
-//! - A leader learns the node's incarnation and then commits an entry without the node. Whatever an
-//!   earlier incarnation acknowledged precedes that entry, and no election in which an earlier
-//!   incarnation voted can still succeed.
-//! - Without a leader, a candidate polls so many nodes that one of them must hold every committed
-//!   entry, and finds its own log to be the longest. See the `poll` module.
+//! A leader admits an incarnation by learning of it and then committing an entry. Whatever an earlier
+//! incarnation acknowledged precedes that entry, and no election in which an earlier incarnation voted
+//! can still succeed. The `recovery` module commits such an entry when too few members are confirmed.
 //!
-//! `journal/design/restarted-members.md` has the argument.
+//! `journal/design/replicated-log.md` has the argument.
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
@@ -20,7 +18,7 @@ use tokio::sync::Notify;
 
 use super::messages::{Admission, Incarnation};
 use super::state_machine::Raft;
-use super::types::LogId;
+use super::term::LogId;
 use crate::NodeId;
 
 /// The admission of this process.
@@ -42,9 +40,11 @@ impl Gate {
         admission.filter(|admission| admission.incarnation == self.incarnation)
     }
 
-    /// Records a valid `admission`. The node must have stored the vote of its issuer.
+    /// Records a valid `admission`, unless it is a permit. The node must have stored the vote of its issuer.
     pub fn admit(&self, admission: Option<Admission>) {
-        if let Some(admission) = self.validate(admission) {
+        if let Some(admission) = self.validate(admission)
+            && admission.catch_up_log_id.is_some()
+        {
             _ = self.admission.set(admission);
         }
     }
@@ -74,11 +74,11 @@ impl Issuer {
     pub fn issue(
         &self,
         nodes: impl IntoIterator<Item = (NodeId, Incarnation)>,
-        catch_up_log_id: Option<LogId>,
+        catch_up_log_id: LogId,
     ) {
         let create_admission = |incarnation| Admission {
             incarnation,
-            catch_up_log_id,
+            catch_up_log_id: Some(catch_up_log_id),
         };
         let admissions = (nodes.into_iter()).map(|(node, id)| (node, create_admission(id)));
         self.issued.lock().extend(admissions);
@@ -101,7 +101,7 @@ impl Issuer {
             if let Ok(response) = raft.write_blank().await {
                 let nodes: Vec<NodeId> = waiting.keys().copied().collect();
                 tracing::info!(node_count = nodes.len(), "admitted restarted nodes");
-                self.issue(waiting, Some(response.log_id));
+                self.issue(waiting, response.log_id);
                 _ = raft.trigger().reset_backoff(nodes).await;
                 _ = raft.trigger().heartbeat().await;
             }

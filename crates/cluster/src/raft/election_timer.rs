@@ -74,11 +74,9 @@ impl<'a> ElectionTimer<'a> {
     fn compute_delay(&self, draw: f64) -> Duration {
         let Replica { config, timing, .. } = self.replica;
         let slot = timing.heartbeat / 2;
-        let has_log = self.replica.get_last_log_id().is_some();
-        let lower_nodes = &config.nodes[..self.replica.node_id as usize];
-        let rank = lower_nodes
-            .iter()
-            .filter(|node| node.role == Role::Coordinator);
+        let has_log = self.replica.has_log();
+        let rank = (config.iter_nodes())
+            .filter(|(id, node)| *id < self.replica.node_id && node.role == Role::Coordinator);
         let rank = (rank.count() as u32).min(MAX_COORDINATOR_RANK);
         match (self.replica.get_own_node().role, has_log) {
             (Role::Coordinator, false) => timing.lease * rank,
@@ -86,7 +84,7 @@ impl<'a> ElectionTimer<'a> {
             (Role::Worker, false) => timing.lease.mul_f64(1.0 + draw),
             (Role::Worker, true) => {
                 // The expected number of workers whose delay has passed doubles with each slot.
-                let position = 1.0 + draw * config.nodes.len() as f64;
+                let position = 1.0 + draw * config.count_members() as f64;
                 // Slots widen while no leader emerges, so that slow polls cause no further ones.
                 let leaderless_time = self.replica.leadership.get_contact().heard_at.elapsed();
                 let stretch =

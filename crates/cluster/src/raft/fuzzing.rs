@@ -16,8 +16,9 @@ use openraft::raft::AppendEntriesRequest;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::messages::{CallFrame, Message, Position, Reply, ReplyFrame, Request};
-use super::types::{Entry, LogId, Payload, Vote};
+use super::messages::{CallFrame, Message, PollResponse, Reply, ReplyFrame, Request};
+use super::term::{LogId, Vote};
+use super::types::{Entry, Payload};
 use crate::api;
 use crate::log::{Command, LogState, Outcome, Submission};
 use crate::net::split_into_frames;
@@ -60,7 +61,7 @@ fn check_round_trip<T: Serialize + DeserializeOwned>(message: &T) {
 
 /// A committed command that panics would stop every node, again after each restart.
 fn apply_commands(frame: CallFrame) {
-    let Request::Append { request, .. } = &frame.message.request else {
+    let Request::Append(request) = &frame.message.request else {
         return;
     };
     let mut state = LogState::default();
@@ -84,7 +85,7 @@ pub fn generate_frames(seed: u64) -> Vec<u8> {
     let message_type = seed as u8 % MESSAGE_TYPE_COUNT;
     let payload = match message_type {
         0 => encode_message(&create_append(submission)),
-        1 => encode_message(&vec![(1_u64, Some(Reply::Position(Position::default())))]),
+        1 => encode_message(&vec![(1_u64, Some(Reply::Poll(PollResponse::default())))]),
         2 => encode_message(&api::Request::Submit(submission)),
         // Zeros decode to the first variant of any type, with empty fields.
         _ => vec![0; 32],
@@ -137,13 +138,9 @@ fn create_append(submission: Arc<Submission>) -> CallFrame {
     };
     CallFrame {
         message: Arc::new(Message {
-            sender_generations: Default::default(),
             leader: Some(vote),
             is_large: false,
-            request: Request::Append {
-                request,
-                leader_address: "leader".to_owned(),
-            },
+            request: Request::Append(request),
         }),
         calls: Vec::new(),
         timeout: Duration::from_secs(1),

@@ -7,10 +7,10 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::membership_manager::MembershipManager;
+use super::member_status::list_members;
 use super::reachability::Reachability;
 use super::replica::Replica;
-use super::types::Vote;
+use super::term::Vote;
 use crate::NodeId;
 use crate::api::MemberStatus;
 use crate::config::Role;
@@ -31,7 +31,6 @@ const ROLES: [Role; 2] = [Role::Coordinator, Role::Worker];
 /// Hands over when the oldest run ends, so that an unreliable coordinator disturbs a run at most once.
 pub async fn hand_over_leadership(
     replica: &Replica,
-    membership: &MembershipManager,
     mut states: watch::Receiver<Arc<LogState>>,
 ) -> anyhow::Error {
     let mut leader = replica.watch_leader();
@@ -39,21 +38,20 @@ pub async fn hand_over_leadership(
         let is_worker = replica.get_own_node().role == Role::Worker;
         _ = (leader.wait_for(|leader| is_worker && replica.is_self(leader))).await;
         sleep(HANDOVER_DELAY).await;
-        let has_coordinator = || {
-            !select_candidates(replica, &membership.list_members(), Role::Coordinator).is_empty()
-        };
+        let has_coordinator =
+            || !select_candidates(replica, &list_members(replica), Role::Coordinator).is_empty();
         while replica.is_leader() && (!has_coordinator() || is_in_client_backoff(replica)) {
             sleep(replica.timing.heartbeat).await;
         }
-        let members = membership.list_members();
+        let members = list_members(replica);
         let candidates = select_candidates(replica, &members, Role::Coordinator);
         let coordinators = list_connected_nodes(replica, &members, &candidates).await;
         let active_run = states.borrow().queue.front().map(|run| run.id);
         if let Some(run) = active_run {
             _ = states.wait_for(|state| state.get_run(run).is_none()).await;
         }
-        let successor = (membership.list_members().into_iter())
-            .find(|member| coordinators.contains(&member.node_id) && is_candidate(member));
+        let successor = (list_members(replica).into_iter())
+            .find(|member| coordinators.contains(&member.node_id) && member.is_current());
         if let Some(successor) = successor {
             _ = replica
                 .raft
@@ -80,10 +78,7 @@ async fn list_connected_nodes(
 }
 
 /// Hands over to a voter that the workers or a client can reach, if they cannot reach this node.
-pub async fn hand_over_if_partitioned(
-    replica: &Replica,
-    membership: &MembershipManager,
-) -> anyhow::Error {
+pub async fn hand_over_if_partitioned(replica: &Replica) -> anyhow::Error {
     let mut leader = replica.watch_leader();
     loop {
         _ = leader.wait_for(|leader| replica.is_self(leader)).await;
@@ -93,7 +88,7 @@ pub async fn hand_over_if_partitioned(
         if !is_same_leadership() {
             continue;
         }
-        let members = membership.list_members();
+        let members = list_members(replica);
         let (successor, cause) =
             match find_worker_successor(replica, &members, previous_count).await {
                 None => (find_client_successor(replica, &members).await, "a client"),
@@ -139,7 +134,9 @@ async fn find_worker_successor(
 
 /// Returns a voter to which a client has reported that it cannot reach this node.
 async fn find_client_successor(replica: &Replica, members: &[MemberStatus]) -> Option<NodeId> {
-    let nodes = std::mem::take(&mut *replica.transport.leadership_requests.lock());
+    let nodes = replica
+        .transport
+        .list_reporters(|report| report.requests_leadership);
     if is_in_client_backoff(replica) {
         return None;
     }
@@ -167,11 +164,6 @@ pub fn has_leadership_request(replica: &Replica, vote: Vote) -> bool {
         })
 }
 
-/// It is false for every other member unless this node leads.
-fn is_candidate(member: &MemberStatus) -> bool {
-    member.is_voter && member.is_current()
-}
-
 /// Returns a few random candidates with `role`, in the order of their ids.
 fn select_candidates<'a>(
     replica: &Replica,
@@ -179,7 +171,7 @@ fn select_candidates<'a>(
     role: Role,
 ) -> Vec<&'a MemberStatus> {
     let candidates = members.iter().filter(|member| {
-        member.role == role && member.node_id != replica.node_id && is_candidate(member)
+        member.role == role && member.node_id != replica.node_id && member.is_current()
     });
     let mut candidates = fastrand::choose_multiple(candidates, CANDIDATE_COUNT);
     candidates.sort_by_key(|member| member.node_id);

@@ -1,17 +1,15 @@
 //! The log ids of all entries of a log, purged ones included, and the comparison of two logs.
 //!
-//! After a restore or a second formation, two logs of one cluster can each hold committed entries
-//! that the other lacks. Raft's comparison of the last log ids cannot detect that.
+//! After the loss of too many disks, two logs of one cluster can each hold committed entries that the
+//! other lacks. Raft's comparison of the last log ids cannot detect that.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::state_machine::Raft;
-use super::term::Term;
-use super::types::LogId;
+use super::term::LogId;
 
 /// A log that lags by more leaders than this has no common prefix with the current one.
 const MAX_LEADER_COUNT: usize = 1024;
@@ -43,10 +41,6 @@ impl History {
         (self.find_leader(log_id)).is_ok_and(|index| self.0[index] >= log_id)
     }
 
-    pub fn contains_term(&self, term: Term) -> bool {
-        self.0.iter().any(|log_id| log_id.leader_id.term == term)
-    }
-
     /// Returns the number of entries with which both logs begin.
     pub fn find_common_length(&self, other: &Self) -> u64 {
         let common = self.0.iter().rev().find_map(|&log_id| {
@@ -73,104 +67,43 @@ impl History {
     }
 }
 
-/// What a node knows of its entries beyond their ids.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LogContent {
-    /// The number of entries that are known to be committed.
-    pub committed_length: u64,
-    /// A run was ever submitted to this log.
-    pub has_runs: bool,
-}
-
-/// How another log relates to this one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Relation {
-    /// Each log holds the committed entries of the other.
-    Compatible,
-    /// Only the other log holds the committed entries of both.
-    Ahead,
-    Behind,
-    /// Each log has committed entries that the other lacks.
-    Forked,
-}
-
-impl LogContent {
-    /// Whether this log has runs, and `other` is from another formation and has none. That is a
-    /// backup whose node started after the wiped nodes had formed a cluster.
-    pub fn supersedes(self, other: Self, common_length: u64) -> bool {
-        common_length == 0 && self.has_runs && !other.has_runs
-    }
-
-    pub fn classify_log(self, other: Self, common_length: u64) -> Relation {
-        let has_own_commits = |log: Self, rival: Self| {
-            log.committed_length > common_length && !rival.supersedes(log, common_length)
-        };
-        match (has_own_commits(self, other), has_own_commits(other, self)) {
-            (false, false) => Relation::Compatible,
-            (false, true) => Relation::Ahead,
-            (true, false) => Relation::Behind,
-            (true, true) => Relation::Forked,
-        }
-    }
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LogSummary {
     pub history: History,
-    pub content: LogContent,
+    /// The number of entries that are known to be committed.
+    pub committed_length: u64,
 }
 
-/// Collects the summary of this node's log from its store, its state machine and openraft.
+impl LogSummary {
+    /// Whether the log with the history `other` holds the committed entries of this one.
+    pub fn is_committed_in(&self, other: &History) -> bool {
+        self.history.find_common_length(other) >= self.committed_length
+    }
+}
+
+/// What the log store and the state machine contribute to the summary of this member's log.
 #[derive(Default)]
 pub struct HistoryTracker {
-    pub raft: OnceLock<Raft>,
     pub applied: Mutex<History>,
-    content: Mutex<LogContent>,
+    /// The history of the legacy log, once its migration is applied.
+    pub migrated: Mutex<Option<History>>,
+    committed_length: AtomicU64,
 }
 
 impl HistoryTracker {
-    pub fn get_content(&self) -> LogContent {
-        *self.content.lock()
+    pub fn get_committed_length(&self) -> u64 {
+        self.committed_length.load(Ordering::Relaxed)
     }
 
     pub fn record_commit(&self, committed_length: u64) {
-        let mut content = self.content.lock();
-        content.committed_length = content.committed_length.max(committed_length);
-    }
-
-    pub fn record_run(&self) {
-        // A leader accepts runs only once its formation is committed.
-        self.record_commit(1);
-        self.content.lock().has_runs = true;
-    }
-
-    /// Returns `None` while a snapshot is being installed, or if the log has stopped.
-    pub async fn read_summary(self: &Arc<Self>) -> Option<LogSummary> {
-        let tracker = self.clone();
-        let read = self.raft.get()?.with_raft_state(move |state| {
-            let summary = LogSummary {
-                history: tracker.applied.lock().clone(),
-                content: tracker.get_content(),
-            };
-            (summary, state.log_ids.clone())
-        });
-        let (mut summary, log_ids) = read.await.ok()?;
-        if log_ids.purged().copied() > summary.history.get_last_log_id() {
-            return None;
-        }
-        let mut next = log_ids.last().copied();
-        while let Some(log_id) = next {
-            summary.history.insert_log_id(log_id);
-            next = (log_id.index.checked_sub(1)).and_then(|index| log_ids.get(index));
-        }
-        Some(summary)
+        (self.committed_length).fetch_max(committed_length, Ordering::Relaxed);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::raft::types::Vote;
+    use crate::raft::term::{Term, Vote};
 
     fn create_history(log_ids: &[(Term, u64)]) -> History {
         let create_log_id = |&(term, index)| LogId::new(Vote::new(term, 0).leader_id, index);

@@ -6,10 +6,9 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{RaftMetrics, ServerState};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::messages::Admission;
 use super::replica::Replica;
-use super::types::{Types, Vote};
-use crate::log::Leader;
+use super::term::Vote;
+use super::types::Types;
 
 /// Keeps `Leadership` current. Returns when openraft has stopped.
 pub async fn track_leadership(replica: &Replica) -> anyhow::Error {
@@ -21,10 +20,6 @@ pub async fn track_leadership(replica: &Replica) -> anyhow::Error {
         if let Err(error) = metrics.running_state {
             return anyhow::Error::new(error).context("the log has stopped");
         }
-        let node_count = metrics.membership_config.membership().nodes().count();
-        let router = &replica.transport.router;
-        router.set_node_count(node_count.max(replica.config.nodes.len()));
-
         replica
             .timing
             .record_term(metrics.current_term.get_counter());
@@ -46,9 +41,8 @@ pub async fn track_leadership(replica: &Replica) -> anyhow::Error {
 }
 
 async fn update_own_leadership(replica: &Replica, metrics: &RaftMetrics<Types>, tenure: Duration) {
-    let leader_id = metrics.vote.leader_id;
-    let term = leader_id.term;
-    let is_only_voter = metrics.membership_config.voter_ids().eq([replica.node_id]);
+    let term = metrics.vote.leader_id.term;
+    let is_only_voter = replica.config.count_members() == 1;
     let quorum_silence = match metrics.last_quorum_acked {
         _ if is_only_voter => Duration::ZERO,
         Some(time) => openraft::Instant::elapsed(&*time).min(tenure),
@@ -73,16 +67,6 @@ async fn update_own_leadership(replica: &Replica, metrics: &RaftMetrics<Types>, 
         _ = timeout(replica.timing.heartbeat, replica.abandon_term(term)).await;
         return;
     }
-    // A leader's log holds every committed entry.
-    replica.gate.admit(Some(Admission {
-        incarnation: replica.gate.incarnation,
-        catch_up_log_id: replica.get_last_log_id(),
-    }));
-    let leader = Leader {
-        node_id: replica.node_id,
-        address: replica.transport.own_address.clone(),
-        term: term.get_counter(),
-    };
-    let is_ready = (metrics.last_applied).is_some_and(|log_id| log_id.leader_id == leader_id);
-    replica.leadership.record_contact(leader, is_ready);
+    let is_ready = replica.has_applied_own_entry() && !replica.is_migration_pending();
+    replica.record_leader(metrics.vote, is_ready);
 }

@@ -13,7 +13,9 @@ use crate::log::Leader;
 pub struct Contact {
     /// The time of the last message of a leader, or else of this node's start.
     pub heard_at: Instant,
-    /// The term of that leader.
+    /// The same for a leader that was ready.
+    pub ready_at: Instant,
+    /// The term of the last leader.
     pub term: Option<u64>,
     /// The time of this node's last vote or pause.
     pub postponed_at: Option<Instant>,
@@ -38,6 +40,7 @@ impl Leadership {
             leader: watch::Sender::new(None),
             contact: Mutex::new(Contact {
                 heard_at: Instant::now(),
+                ready_at: Instant::now(),
                 term: None,
                 postponed_at: None,
                 polled_at: None,
@@ -63,6 +66,7 @@ impl Leadership {
         contact.voted_at = None;
         contact.is_isolated = false;
         if is_ready {
+            contact.ready_at = contact.heard_at;
             self.publish_leader(Some(leader));
         }
     }

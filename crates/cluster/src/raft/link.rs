@@ -11,6 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::messages::{CallFrame, CallId, MAX_FRAME_BYTES, Message, Reply, ReplyFrame, Target};
+use crate::NodeId;
 use crate::net::{FrameReader, FrameWriter, Network, Service, Stream, split_into_frames};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -70,15 +71,17 @@ pub async fn wait_for_reply<T>(
 
 pub struct Links {
     network: Arc<dyn Connector>,
+    addresses: HashMap<NodeId, String>,
     /// Indexed by [`Message::is_large`].
-    by_address: [Mutex<HashMap<String, Link>>; 2],
+    by_node: [Mutex<HashMap<NodeId, Link>>; 2],
 }
 
 impl Links {
-    pub fn new(network: Arc<dyn Connector>) -> Self {
+    pub fn new(network: Arc<dyn Connector>, addresses: HashMap<NodeId, String>) -> Self {
         Self {
             network,
-            by_address: Default::default(),
+            addresses,
+            by_node: Default::default(),
         }
     }
 
@@ -90,38 +93,39 @@ impl Links {
         call_timeout: Duration,
     ) -> Option<Reply> {
         let (sender, receiver) = oneshot::channel();
-        let address = target.address.clone();
         let batch = Batch {
             message: message.clone(),
             calls: vec![(target, sender)],
             timeout: call_timeout,
         };
-        self.queue_batch(&address, batch, false);
+        self.queue_batch(target.node_id, batch, false);
         wait_for_reply(&message, call_timeout, receiver)
             .await?
             .ok()?
     }
 
-    /// Sends `batch` to the relay at `address`.
-    pub fn send_batch(&self, address: &str, batch: Batch) {
-        self.queue_batch(address, batch, true);
+    pub fn send_batch(&self, relay: NodeId, batch: Batch) {
+        self.queue_batch(relay, batch, true);
     }
 
-    fn queue_batch(&self, address: &str, batch: Batch, may_relay: bool) {
-        let mut links = self.by_address[usize::from(batch.message.is_large)].lock();
-        let open_link = links.get(address).filter(|link| !link.batches.is_closed());
+    fn queue_batch(&self, node: NodeId, batch: Batch, may_relay: bool) {
+        let Some(address) = self.addresses.get(&node) else {
+            return;
+        };
+        let mut links = self.by_node[usize::from(batch.message.is_large)].lock();
+        let open_link = links.get(&node).filter(|link| !link.batches.is_closed());
         let link = open_link.cloned().unwrap_or_else(|| {
-            let link = self.open_link(address.to_owned());
-            links.insert(address.to_owned(), link.clone());
+            let link = self.open_link(address.clone());
+            links.insert(node, link.clone());
             link
         });
         _ = link.batches.send((batch, may_relay));
     }
 
-    /// Whether a frame has arrived from `address` since `time`.
-    pub fn has_heard_from(&self, address: &str, time: Instant) -> bool {
-        self.by_address.iter().any(|links| {
-            (links.lock().get(address))
+    /// Whether a frame has arrived from `node` since `time`.
+    pub fn has_heard_from(&self, node: NodeId, time: Instant) -> bool {
+        self.by_node.iter().any(|links| {
+            (links.lock().get(&node))
                 .is_some_and(|link| link.state.lock().received_at >= Some(time))
         })
     }

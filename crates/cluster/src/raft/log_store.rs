@@ -1,6 +1,6 @@
 //! The vote and the entries of the log, as openraft stores them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
@@ -9,13 +9,13 @@ use std::sync::atomic::Ordering;
 
 use anyhow::Result;
 use openraft::storage::{IOFlushed, RaftLogStorage};
-use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use redb::{Durability, ReadableTable};
 
 use super::disk::Disk;
-use super::types::{Entry, LogId, Payload, Types, Vote};
-use crate::NodeId;
+use super::term::{LogId, Vote};
+use super::types::{Entry, Types};
 use crate::store::{ENTRIES, Store, decode_row, encode_row, get_decoded_length, write_record};
 
 const VOTE_RECORD: &str = "vote";
@@ -47,32 +47,14 @@ pub struct LogStore {
 }
 
 impl LogStore {
-    pub fn new(disk: Disk) -> Self {
-        Self {
+    pub fn load(disk: Disk) -> Result<Self> {
+        let committed_length = disk.store.read_record(COMMITTED_LENGTH_RECORD)?;
+        disk.history.record_commit(committed_length.unwrap_or(0));
+        Ok(Self {
             disk,
             tail: Arc::default(),
             pending: Arc::default(),
-        }
-    }
-
-    /// Passes the content of the stored entries to the history tracker. Returns the nodes that they retire.
-    pub async fn scan_entries(&self) -> io::Result<BTreeSet<NodeId>> {
-        let tracker = self.disk.history.clone();
-        let scan = move |store: &Store| {
-            tracker.record_commit(store.read_record(COMMITTED_LENGTH_RECORD)?.unwrap_or(0));
-            let mut retired_nodes = BTreeSet::new();
-            for row in store.begin_read()?.open_table(ENTRIES)?.iter()? {
-                match decode_row::<Entry>(row?.1.value())?.payload {
-                    EntryPayload::Normal(Payload::Run(_)) => tracker.record_run(),
-                    EntryPayload::Normal(Payload::RetireNode(node)) => {
-                        retired_nodes.insert(node);
-                    }
-                    _ => {}
-                }
-            }
-            Ok(retired_nodes)
-        };
-        self.disk.run_task(scan).await
+        })
     }
 
     /// Stops after the first entry with which the JSON of the entries exceeds `max_bytes`. Entries
@@ -220,9 +202,6 @@ impl RaftLogStorage<Types> for LogStore {
     {
         let mut rows = Vec::new();
         for entry in entries {
-            if let EntryPayload::Normal(Payload::Run(_)) = entry.payload {
-                self.disk.history.record_run();
-            }
             let index = entry.log_id.index;
             let row = encode_row(&entry).map_err(io::Error::other)?;
             let length = get_decoded_length(&row).map_err(io::Error::other)?;
@@ -242,7 +221,7 @@ impl RaftLogStorage<Types> for LogStore {
         let (tail, pending, disk) = (self.tail.clone(), self.pending.clone(), self.disk.clone());
         self.disk.spawn_task(move |store| {
             // Read first, so that it covers no entry after `rows`.
-            let committed_length = disk.history.get_content().committed_length;
+            let committed_length = disk.history.get_committed_length();
             let PendingAppends { rows, callbacks } = std::mem::take(&mut *pending.lock());
             let result = write_entries(store, &rows, committed_length);
             disk.record_append_time();
@@ -286,16 +265,18 @@ impl RaftLogStorage<Types> for LogStore {
 #[cfg(test)]
 mod tests {
     use fleetcheck_job::RunSpec;
+    use openraft::EntryPayload;
     use openraft::storage::RaftLogStorageExt;
 
     use super::*;
     use crate::log::{Command, Submission};
+    use crate::raft::types::Payload;
 
     #[tokio::test]
     async fn a_request_ends_after_the_entry_that_fills_it() {
         let directory = tempfile::tempdir().unwrap();
         let store = Store::open(&directory.path().join("log.redb"), "test").unwrap();
-        let mut log = LogStore::new(Disk::start(store).unwrap());
+        let mut log = LogStore::load(Disk::start(store).unwrap()).unwrap();
         let spec = RunSpec::new("model.m", " ".repeat(MAX_BATCH_BYTES * 2 / 5));
         for index in 0..16 {
             let command = Command::create_submit(Submission::new(spec.clone()));

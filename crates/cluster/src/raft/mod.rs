@@ -1,29 +1,29 @@
 //! A member of the replicated log, built on openraft.
 
 mod admission;
-mod backup;
 mod compaction;
-mod copies;
 mod disk;
 mod election;
 mod election_timer;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
-mod generation;
 mod handover;
 mod history;
 mod history_guard;
-mod import;
 mod leader_monitor;
 mod leadership;
+mod legacy_log;
 mod link;
-mod loading;
 mod log_store;
-mod lost_removals;
+mod member_status;
 mod membership;
-mod membership_manager;
 mod messages;
+mod migration;
+mod poll;
+mod quorum;
 mod reachability;
+mod recovery;
+mod recovery_rounds;
 mod replica;
 mod router;
 mod service;
@@ -34,7 +34,6 @@ mod term;
 mod timing;
 mod transport;
 mod types;
-mod voter_poll;
 
 use std::io;
 use std::sync::Arc;
@@ -45,22 +44,15 @@ use tokio::time::Instant;
 
 use self::compaction::compact_log;
 pub use self::disk::Disk;
-use self::election::Elections;
-use self::generation::GenerationFence;
-pub use self::generation::OutdatedLog;
+use self::election::run_elections;
 use self::handover::{hand_over_if_partitioned, hand_over_leadership};
-use self::history_guard::HistoryGuard;
-use self::import::RunImporter;
-pub use self::import::rename_outdated_log;
 use self::leader_monitor::track_leadership;
+pub use self::legacy_log::LegacyLog;
 use self::link::Connector;
-pub use self::loading::report_loading;
-use self::log_store::LogStore;
-use self::membership_manager::MembershipManager;
-pub use self::messages::Generations;
+use self::migration::migrate_log;
 use self::replica::Replica;
 use self::service::LogService;
-use self::state_machine::StateMachine;
+use crate::api::MemberStatus;
 use crate::config::ClusterConfig;
 use crate::log::{Command, Leader, LogState, ProposeError};
 use crate::net::BuildCheck;
@@ -69,13 +61,8 @@ use crate::{NodeId, RunId};
 
 /// This node's handle of the log. It owns the components, and `run` drives their tasks.
 pub struct LogMember {
-    pub membership: Arc<MembershipManager>,
     pub service: Arc<LogService>,
     replica: Arc<Replica>,
-    fence: Arc<GenerationFence>,
-    elections: Arc<Elections>,
-    builds: Arc<BuildCheck>,
-    runs: watch::Receiver<Arc<LogState>>,
 }
 
 impl LogMember {
@@ -86,39 +73,12 @@ impl LogMember {
         disk: Disk,
         network: Arc<dyn Connector>,
         builds: Arc<BuildCheck>,
+        legacy_log: Option<LegacyLog>,
     ) -> Result<Arc<Self>> {
-        let state_machine = StateMachine::load(disk.clone())?;
-        let runs = state_machine.runs.subscribe();
-        let retired_nodes = state_machine.retired_nodes.subscribe();
-        let unapplied_retirements = LogStore::new(disk.clone()).scan_entries().await?;
-        let replica =
-            Arc::new(Replica::start(node_id, config, disk, network, state_machine).await?);
-        let fence = Arc::new(GenerationFence::new(replica.clone()));
-        let elections = Arc::new(Elections::new(replica.clone()));
-        let membership = Arc::new(MembershipManager::new(
-            replica.clone(),
-            builds.clone(),
-            retired_nodes,
-            unapplied_retirements,
-        ));
-        let service = Arc::new(LogService {
-            replica: replica.clone(),
-            fence: fence.clone(),
-            guard: HistoryGuard::new(replica.clone(), fence.clone(), elections.clone()),
-            elections: elections.clone(),
-            membership: membership.clone(),
-            importer: RunImporter::new(replica.clone(), membership.clone(), runs.clone()),
-            transfer: None.into(),
-        });
-        Ok(Arc::new(Self {
-            membership,
-            service,
-            replica,
-            fence,
-            elections,
-            builds,
-            runs,
-        }))
+        let replica = Replica::start(node_id, config, disk, network, builds, legacy_log);
+        let replica = Arc::new(replica.await?);
+        let service = Arc::new(LogService::new(replica.clone()));
+        Ok(Arc::new(Self { service, replica }))
     }
 
     /// Takes part in the log until this node must stop, and returns the cause.
@@ -127,18 +87,13 @@ impl LogMember {
         tokio::select! {
             biased;
             error = replica.disk.wait_for_failure() => error,
-            error = self.fence.track_generations(&self.membership) => error,
             error = track_leadership(replica) => error,
-            error = backup::mark_log_as_used(replica) => error,
-            error = self.elections.run_elections() => error,
+            error = run_elections(replica) => error,
             error = replica.transport.issuer.admit_nodes(&replica.raft) => error,
-            error = self.membership.maintain_membership() => error,
+            error = migrate_log(replica) => error,
             error = compact_log(&replica.raft, &replica.disk, self.watch_state()) => error,
-            error = self.membership.wait_for_own_removal() => error,
-            error = self.service.importer.import_renamed_logs(self.get_build_id()) => error,
-            error = lost_removals::monitor_removals(replica, &self.membership) => error,
-            error = hand_over_leadership(replica, &self.membership, self.watch_state()) => error,
-            error = hand_over_if_partitioned(replica, &self.membership) => error,
+            error = hand_over_leadership(replica, self.watch_state()) => error,
+            error = hand_over_if_partitioned(replica) => error,
         }
     }
 
@@ -153,7 +108,7 @@ impl LogMember {
     }
 
     pub fn get_build_id(&self) -> &str {
-        self.builds.get_build_id()
+        self.replica.builds.get_build_id()
     }
 
     pub fn get_cluster_config(&self) -> &ClusterConfig {
@@ -166,14 +121,9 @@ impl LogMember {
         self.replica.propose_command(command).await
     }
 
-    /// Returns the current term with its nonce, which no other log of this cluster has.
-    pub fn get_unique_term(&self) -> u64 {
-        self.replica.get_term().into()
-    }
-
     /// The state that this node has applied. It is current while this node is the leader.
     pub fn watch_state(&self) -> watch::Receiver<Arc<LogState>> {
-        self.runs.clone()
+        self.replica.runs.clone()
     }
 
     /// Names this node itself only once it has applied the entries of all earlier terms, and only
@@ -191,9 +141,24 @@ impl LogMember {
         self.replica.confirm_leadership().await
     }
 
-    /// Waits until more than a third of all nodes hold the applied state, or else says how many do.
-    pub async fn wait_for_copies(&self) -> Result<(), String> {
-        copies::wait_for_copies(&self.replica, &self.membership).await
+    /// Returns the members as this node sees them, which is accurate only while it leads.
+    pub fn list_members(&self) -> Vec<MemberStatus> {
+        member_status::list_members(&self.replica)
+    }
+
+    /// Whether this node has an entry, in its own log or in that of an earlier release.
+    pub fn has_log(&self) -> bool {
+        self.replica.has_log()
+    }
+
+    /// Lets empty members create the log within the next seconds.
+    pub fn request_bootstrap(&self) {
+        let is_new = self.replica.find_formation().is_none();
+        *self.replica.bootstrap_requested_at.lock() = Some(Instant::now());
+        // The other coordinators wait for their turn.
+        if is_new && self.replica.node_id == 0 {
+            self.replica.campaign_requested.notify_one();
+        }
     }
 
     /// Records the workers that have a session with this node's scheduler.
@@ -203,16 +168,12 @@ impl LogMember {
 
     /// Asks the leader to hand over to this node, if it has the address that a client cannot reach.
     pub fn request_leadership(&self, unreachable_address: &str) {
-        let position = self.replica.get_position();
+        let own = self.replica.create_poll_response();
         if !self.is_leader()
-            && (position.leader).is_some_and(|leader| leader.address == unreachable_address)
+            && (own.leader).is_some_and(|leader| leader.address == unreachable_address)
         {
-            *self.replica.leadership_request.lock() = Some((position.term, Instant::now()));
+            *self.replica.leadership_request.lock() = Some((own.term, Instant::now()));
         }
-    }
-
-    pub fn get_generations(&self) -> Generations {
-        self.replica.get_generations()
     }
 
     /// Returns the nodes whose disks are nearly full, if the log could not survive their loss and

@@ -16,16 +16,11 @@ use crate::net::PING_BYTES;
 const SAMPLE_SIZE: usize = 48;
 
 /// Returns how many of `nodes` have direct connections with this node in both directions.
-pub async fn count_reachable_nodes(replica: &Replica, nodes: &[(NodeId, String)]) -> usize {
+pub async fn count_reachable_nodes(replica: &Replica, nodes: &[NodeId]) -> usize {
     let transport = &replica.transport;
-    let request = Request::CallBack(
-        replica.node_id,
-        transport.own_address.clone(),
-        vec![0; PING_BYTES],
-    );
-    let message = transport.create_message(request);
-    let calls = nodes.iter().map(|(id, address)| {
-        let target = transport.create_target(*id, address);
+    let message = transport.create_message(Request::CallBack(replica.node_id, vec![0; PING_BYTES]));
+    let calls = nodes.iter().map(|&node| {
+        let target = transport.create_target(node);
         (transport.router.links).call_directly(target, message.clone(), 2 * replica.timing.lease)
     });
     let replies = join_all(Vec::from_iter(calls)).await;
@@ -36,9 +31,9 @@ pub async fn count_reachable_nodes(replica: &Replica, nodes: &[(NodeId, String)]
 }
 
 /// Returns `None` unless `node` answers a call of this node.
-pub async fn call_back(replica: &Replica, node: NodeId, address: &str) -> Option<Reply> {
+pub async fn call_back(replica: &Replica, node: NodeId) -> Option<Reply> {
     let request = Request::Ping(vec![0; PING_BYTES]);
-    replica.call_directly(node, address, request).await
+    replica.call_directly(node, request).await
 }
 
 /// How many workers of one random sample this node reaches, and how many each candidate does.
@@ -56,13 +51,13 @@ impl Reachability {
         candidates: &[&MemberStatus],
     ) -> Self {
         let workers = members.iter().filter(|member| member.role == Role::Worker);
-        let workers = workers.map(|worker| (worker.node_id, worker.address.clone()));
+        let workers = workers.map(|worker| worker.node_id);
         let sample = fastrand::choose_multiple(workers, SAMPLE_SIZE);
-        let transport = &replica.transport;
-        let message = transport.create_message(Request::Probe(sample.clone()));
+        let message = replica
+            .transport
+            .create_message(Request::Probe(sample.clone()));
         let ask_candidate = async |candidate: &&MemberStatus| {
-            let target = transport.create_target(candidate.node_id, &candidate.address);
-            let call = (transport.router).call(target, message.clone(), 4 * replica.timing.lease);
+            let call = replica.call(candidate.node_id, message.clone(), 4 * replica.timing.lease);
             match call.await? {
                 Reply::ReachableCount(count) => Some((candidate.node_id, count)),
                 _ => None,

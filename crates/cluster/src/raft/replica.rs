@@ -1,37 +1,39 @@
 //! This node's openraft instance, with the state that all components of a member share.
 
-use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::Result;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::VoteRequest;
-use openraft::{LogIdOptionExt, ReadPolicy, SnapshotPolicy};
+use openraft::{LogIdOptionExt, ReadPolicy, ServerState, SnapshotPolicy};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use super::admission::{Gate, Issuer};
-use super::backup::has_marker;
 use super::disk::Disk;
-use super::generation::OutdatedLog;
 use super::history::LogSummary;
 use super::leadership::Leadership;
+use super::legacy_log::LegacyLog;
 use super::link::{Connector, Links};
 use super::log_store::LogStore;
-use super::lost_removals::read_listed_removals;
-use super::messages::{Generations, Position, Reply, Request};
+use super::membership::Membership;
+use super::messages::{FollowerReport, Formation, Message, PollResponse, Reply, Request};
+use super::quorum::RECOVERY_GRACE;
 use super::router::Router;
 use super::state_machine::{Raft, StateMachine};
-use super::term::Term;
+use super::term::{LogId, Term, Vote};
 use super::timing::Timing;
 use super::transport::Transport;
-use super::types::{LogId, Payload, StoredMembership, Vote};
+use super::types::Payload;
 use crate::config::{ClusterConfig, NodeConfig};
-use crate::log::{Command, Leader, ProposeError};
-use crate::{Generation, NodeId, RunId};
+use crate::log::{Command, Leader, LogState, ProposeError};
+use crate::net::BuildCheck;
+use crate::{NodeId, RunId};
 
+/// A client repeats its request for a bootstrap. An old one must not create a second log after a wipe.
+const BOOTSTRAP_REQUEST_LIFETIME: Duration = Duration::from_secs(5);
 /// A disk that completes no task in this many failure timeouts has stalled.
 const DISK_STALL_FACTOR: u32 = 4;
 /// A leader with a slow disk steps down for followers that are this many times as fast.
@@ -68,18 +70,14 @@ pub struct Replica {
     pub raft: Raft,
     pub disk: Disk,
     pub transport: Arc<Transport>,
-    pub gate: Gate,
+    pub builds: Arc<BuildCheck>,
+    pub runs: watch::Receiver<Arc<LogState>>,
     pub leadership: Leadership,
-    /// Once this is set, the member answers no request and stops.
-    pub replacement_cause: watch::Sender<Option<OutdatedLog>>,
-    /// This process started on a log without a marker file. See the `backup` module.
-    is_restored: bool,
-    /// [`Position::reverted_member_count`] when this process started.
-    reverted_member_count: usize,
-    /// This node has started an election from a backup, and the log does not record that restore yet.
-    pub is_restore_pending: AtomicBool,
-    /// A peer has refused this node's credential as that of a removed node.
-    pub is_refused: AtomicBool,
+    pub legacy_log: Option<LegacyLog>,
+    /// Makes this node campaign without waiting for its timer, unless it hears a leader.
+    pub campaign_requested: Notify,
+    pub bootstrap_requested_at: Mutex<Option<Instant>>,
+    warned_at: Mutex<Option<Instant>>,
     /// The workers that have a session with this node's scheduler, while it leads.
     pub connected_workers: Mutex<Vec<NodeId>>,
     /// The last term whose leader a client could not reach, and the time of its last report.
@@ -95,60 +93,51 @@ impl Replica {
         config: ClusterConfig,
         disk: Disk,
         network: Arc<dyn Connector>,
-        state_machine: StateMachine,
+        builds: Arc<BuildCheck>,
+        legacy_log: Option<LegacyLog>,
     ) -> Result<Self> {
-        let host = config.nodes[node_id as usize].get_host();
-        let local_nodes = config.nodes.iter().filter(|node| node.get_host() == host);
+        let (host, member_count) = (
+            config.nodes[node_id as usize].get_host(),
+            config.count_members(),
+        );
+        let local_nodes = config
+            .iter_nodes()
+            .filter(|(_, node)| node.get_host() == host);
         let nodes_per_core = local_nodes.count() / fleetcheck_job::get_default_thread_count();
-        let timing = Arc::new(Timing::new(config.nodes.len(), nodes_per_core));
-        let transport = Arc::new(Transport {
-            own_address: config.nodes[node_id as usize].address.clone(),
-            router: Router::start(Links::new(network)),
-            issuer: Issuer::default(),
-            generations: watch::Sender::new(Generations {
-                settled: config.generation.clone(),
-                ..Generations::default()
-            }),
-            low_disk_nodes: Mutex::default(),
-            append_times: Mutex::default(),
-            failed_appends: Mutex::default(),
-            leadership_requests: Mutex::default(),
-            resigned_vote: Mutex::default(),
-            disk: disk.clone(),
-            timing: timing.clone(),
-        });
-        transport.router.set_node_count(config.nodes.len());
+        let timing = Arc::new(Timing::new(member_count, nodes_per_core));
+        let addresses = config
+            .iter_nodes()
+            .map(|(id, node)| (id, node.address.clone()));
+        let router = Router::start(Links::new(network, addresses.collect()), member_count);
+        let transport = Arc::new(Transport::new(router, disk.clone(), timing.clone()));
+        let membership = Membership(config.iter_nodes().map(|(id, _)| id).collect());
+        let state_machine = StateMachine::load(disk.clone(), membership)?;
+        let runs = state_machine.runs.subscribe();
         let raft = Raft::new(
             node_id,
-            Arc::new(create_raft_config(&timing, config.nodes.len())?),
+            Arc::new(create_raft_config(&timing, member_count)?),
             transport.clone(),
-            LogStore::new(disk.clone()),
+            LogStore::load(disk.clone())?,
             state_machine,
         )
         .await?;
         // The metrics describe the stored log only once openraft's task has handled a request.
         raft.with_raft_state(|_| ()).await?;
-        _ = disk.history.raft.set(raft.clone());
-        let has_log = raft.data_metrics().borrow_watched().last_log.is_some();
-        let removed_nodes = config.read_removed_nodes().unwrap_or_default();
-        let is_file_reverted = !read_listed_removals(&disk.store)?.is_subset(&removed_nodes);
+        _ = transport.raft.set(raft.clone());
         Ok(Self {
-            is_restored: has_log && !has_marker(&disk.store)?,
-            reverted_member_count: match is_file_reverted {
-                true => config.nodes.len().saturating_sub(removed_nodes.len()),
-                false => 0,
-            },
             node_id,
             config,
             raft,
             disk,
             transport,
-            gate: Gate::new(),
-            is_restore_pending: false.into(),
-            is_refused: false.into(),
+            builds,
+            runs,
+            legacy_log,
+            campaign_requested: Notify::new(),
+            bootstrap_requested_at: Mutex::default(),
+            warned_at: Mutex::default(),
             connected_workers: Mutex::default(),
             leadership_request: Mutex::default(),
-            replacement_cause: watch::Sender::default(),
             confirmed_at: None.into(),
             leadership: Leadership::new(timing.lease),
             timing,
@@ -190,12 +179,9 @@ impl Replica {
     }
 
     pub fn find_disk_shortage(&self) -> Option<Vec<NodeId>> {
-        let mut nodes = self.transport.low_disk_nodes.lock().clone();
-        nodes.remove(&self.node_id);
+        let mut nodes = self.transport.list_reporters(|report| report.is_disk_low);
         nodes.extend(self.disk.store.is_disk_low().then_some(self.node_id));
-        let voters = BTreeSet::from_iter(self.get_membership().voter_ids());
-        let nodes = Vec::from_iter(&nodes & &voters);
-        (3 * nodes.len() >= voters.len()).then_some(nodes)
+        (3 * nodes.len() >= self.config.count_members()).then(|| Vec::from_iter(nodes))
     }
 
     pub fn get_term(&self) -> Term {
@@ -214,23 +200,65 @@ impl Replica {
         self.raft.data_metrics().borrow_watched().last_log
     }
 
-    pub fn get_membership(&self) -> Arc<StoredMembership> {
-        let metrics = self.raft.server_metrics();
-        metrics.borrow_watched().membership_config.clone()
+    /// Returns `None` if the log has stopped.
+    pub async fn read_vote(&self) -> Option<Vote> {
+        self.raft
+            .with_raft_state(|state| *state.vote_ref())
+            .await
+            .ok()
+    }
+
+    pub fn iter_peers(&self) -> impl Iterator<Item = NodeId> {
+        (self.config.iter_nodes().map(|(id, _)| id)).filter(|&id| id != self.node_id)
     }
 
     pub fn is_confirmed(&self) -> bool {
-        self.gate.is_confirmed(self.get_last_log_id())
+        self.transport.gate.is_confirmed(self.get_last_log_id())
     }
 
-    pub async fn read_summary(&self) -> Option<LogSummary> {
-        self.disk.history.read_summary().await
+    /// Whether this node has an entry, in its own log or in a legacy log.
+    pub fn has_log(&self) -> bool {
+        self.get_last_log_id().is_some() || self.get_legacy_summary().is_some()
     }
 
-    /// Whether the log lacks a settled generation.
-    pub fn is_outdated(&self) -> bool {
-        let generations = self.get_generations();
-        generations.is_outdated_by(&generations)
+    pub fn get_legacy_summary(&self) -> Option<LogSummary> {
+        self.legacy_log.as_ref()?.get_summary().cloned()
+    }
+
+    pub fn is_migration_pending(&self) -> bool {
+        self.config.legacy.is_some() && self.disk.history.migrated.lock().is_none()
+    }
+
+    /// Whether this node leads, and has applied an entry of its term.
+    pub fn has_applied_own_entry(&self) -> bool {
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        metrics.state == ServerState::Leader
+            && (metrics.last_applied)
+                .is_some_and(|log_id| log_id.leader_id == metrics.vote.leader_id)
+    }
+
+    /// Records a sign of life of the leader `vote`.
+    pub fn record_leader(&self, vote: Vote, is_ready: bool) {
+        if let Some(node) = self.config.get_node(vote.leader_id.node_id) {
+            let leader = Leader {
+                node_id: vote.leader_id.node_id,
+                address: node.address.clone(),
+                term: vote.leader_id.term.get_counter(),
+            };
+            self.leadership.record_contact(leader, is_ready);
+        }
+    }
+
+    /// Logs `cause` once per [`RECOVERY_GRACE`] without a leader.
+    pub fn report_wait(&self, cause: impl Display, missing_nodes: &[NodeId]) {
+        let mut warned_at = self.warned_at.lock();
+        let ready_at = self.leadership.get_contact().ready_at;
+        let since = warned_at.map_or(ready_at, |time| time.max(ready_at));
+        if since.elapsed() > RECOVERY_GRACE + self.timing.lease {
+            *warned_at = Some(Instant::now());
+            tracing::warn!(?missing_nodes, "cannot elect a leader: {cause}");
+        }
     }
 
     pub fn is_disk_stalled(&self) -> bool {
@@ -243,111 +271,70 @@ impl Replica {
         if own_time <= self.timing.get_failure_timeout() {
             return false;
         }
-        let membership = self.get_membership();
         let times = self.transport.append_times.lock();
-        let is_faster = |node: &&NodeId| {
-            times
-                .get(node)
-                .is_some_and(|&time| SLOW_DISK_FACTOR * time < own_time)
-        };
-        (membership.membership().get_joint_config().iter())
-            .all(|voters| voters.iter().filter(is_faster).count() > voters.len() / 2)
+        let faster_times = times
+            .values()
+            .filter(|&&time| SLOW_DISK_FACTOR * time < own_time);
+        2 * faster_times.count() > self.config.count_members()
     }
 
-    /// Whether the log is a restored backup whose restore is not committed, and that follows no leader yet.
-    pub fn is_backup(&self) -> bool {
-        self.is_restored && !self.gate.is_admitted()
-            || self.is_restore_pending.load(Ordering::Relaxed)
-    }
-
-    /// Stops the member, so that its log is renamed and replaced by an empty one.
-    pub fn replace_log(&self, cause: OutdatedLog) {
-        (self.replacement_cause).send_modify(|current| _ = current.get_or_insert(cause));
-    }
-
-    /// Whether this node votes in the last membership of its log, or in the last committed one.
-    pub fn has_vote(&self) -> bool {
-        let metrics = self.raft.server_metrics().borrow_watched().clone();
-        let committed_voters = metrics.committed_membership_config.voter_ids();
-        let mut voters = (metrics.membership_config.voter_ids()).chain(committed_voters);
-        voters.any(|node| node == self.node_id)
-    }
-
-    pub fn may_lead(&self) -> bool {
-        let is_member = self.get_membership().get_node(&self.node_id).is_some();
-        (is_member || self.has_vote()) && !self.is_outdated()
-    }
-
-    /// Returns [`Position::reverted_member_count`]. The file is current once it has a later generation.
-    pub fn get_reverted_member_count(&self) -> usize {
-        let Generations {
-            stored, settled, ..
-        } = self.get_generations();
-        match settled == self.config.generation && !settled.includes(&stored) {
-            true => self.reverted_member_count,
-            false => 0,
+    pub fn create_report(&self) -> FollowerReport {
+        let migrated = self.disk.history.migrated.lock();
+        let logs = self.legacy_log.as_ref().zip(migrated.as_ref());
+        FollowerReport {
+            is_disk_low: self.disk.store.is_disk_low(),
+            requests_leadership: false,
+            unrestored_logs: logs.map_or_else(Vec::new, |(log, migrated)| {
+                log.list_unrestored_logs(migrated)
+            }),
         }
     }
 
-    /// Returns the position relative to this node's own log.
-    pub fn get_position(&self) -> Position {
-        let last_log_id = self.get_last_log_id();
-        let contact = self.leadership.get_contact();
-        let leaderless_time = contact.heard_at.elapsed();
+    pub fn find_formation(&self) -> Option<Formation> {
+        let is_recent = |time: Instant| time.elapsed() < BOOTSTRAP_REQUEST_LIFETIME;
+        let is_requested = self.bootstrap_requested_at.lock().is_some_and(is_recent);
+        let migration = self.get_legacy_summary().map(|_| Formation::Migration);
+        migration.or(is_requested.then_some(Formation::Bootstrap))
+    }
+
+    /// Describes this node relative to its own log.
+    pub fn create_poll_response(&self) -> PollResponse {
+        let (last_log_id, contact) = (self.get_last_log_id(), self.leadership.get_contact());
+        let is_recent = |time: Instant| time.elapsed() < self.timing.lease;
         let leader = self.leadership.leader.borrow().clone();
-        Position {
-            incarnation: self.gate.incarnation,
-            is_confirmed: self.gate.is_confirmed(last_log_id),
-            is_voter: (self.get_membership().voter_ids()).any(|node| node == self.node_id),
-            may_lead: self.may_lead(),
+        PollResponse {
+            incarnation: self.transport.gate.incarnation,
+            is_confirmed: self.transport.gate.is_confirmed(last_log_id),
             is_isolated: contact.is_isolated,
-            is_refused: self.is_refused.load(Ordering::Relaxed),
-            reverted_member_count: self.get_reverted_member_count(),
-            generations: self.get_generations(),
-            restore_id: self.get_membership().membership().restore_id,
+            formation: self.find_formation(),
             term: self.get_term(),
             last_log_id,
-            content: self.disk.history.get_content(),
+            committed_length: self.disk.history.get_committed_length(),
             common_length: last_log_id.next_index(),
-            leader: leader.filter(|_| leaderless_time < self.timing.lease),
-            is_electing: (contact.voted_at).is_some_and(|time| time.elapsed() < self.timing.lease),
-            leaderless_time,
+            leader: leader.filter(|_| is_recent(contact.heard_at)),
+            is_electing: contact.voted_at.is_some_and(is_recent),
+            leaderless_time: contact.ready_at.elapsed(),
         }
     }
 
-    pub async fn call_directly(
+    /// Sends `message` to `node`, perhaps through a relay.
+    pub async fn call(
         &self,
         node: NodeId,
-        address: &str,
-        request: Request,
+        message: Arc<Message>,
+        timeout: Duration,
     ) -> Option<Reply> {
-        let target = self.transport.create_target(node, address);
-        let links = &self.transport.router.links;
+        let target = self.transport.create_target(node);
+        self.transport.router.call(target, message, timeout).await
+    }
+
+    pub async fn call_directly(&self, node: NodeId, request: Request) -> Option<Reply> {
+        let (target, links) = (
+            self.transport.create_target(node),
+            &self.transport.router.links,
+        );
         let message = self.transport.create_message(request);
         (links.call_directly(target, message, self.timing.lease)).await
-    }
-
-    pub fn get_generations(&self) -> Generations {
-        let stored = self.get_membership();
-        Generations {
-            stored: stored.membership().generation.clone(),
-            settled: self.transport.generations.borrow().settled.clone(),
-            restored_at_ms: stored.membership().restored_at_ms,
-        }
-    }
-
-    /// Makes outgoing requests carry the generation that the log now has.
-    pub fn publish_stored_generation(&self) {
-        let own = self.get_generations();
-        self.transport.generations.send_if_modified(|current| {
-            (current.stored, current.restored_at_ms) = (own.stored, own.restored_at_ms);
-            false
-        });
-    }
-
-    pub fn settle_generation(&self, generation: &Generation) {
-        (self.transport.generations)
-            .send_if_modified(|current| current.settled.advance_to(generation));
     }
 
     /// Votes for a node that does not exist, which outranks every real leader of `term` and none of

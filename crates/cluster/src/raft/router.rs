@@ -7,7 +7,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -39,13 +38,13 @@ struct Call {
     timeout: Duration,
     reply: ReplySender,
     /// Receives the relay that carries the call.
-    relay: oneshot::Sender<Target>,
+    relay: oneshot::Sender<NodeId>,
 }
 
 #[derive(Default)]
 struct Routes {
     /// By group.
-    relays: HashMap<u64, Target>,
+    relays: HashMap<u64, NodeId>,
     failed_as_relay_at: HashMap<NodeId, Instant>,
     missed_by_relay_at: HashMap<NodeId, Instant>,
     missed_directly_at: HashMap<NodeId, Instant>,
@@ -57,27 +56,22 @@ fn is_penalized(times: &HashMap<NodeId, Instant>, node: NodeId) -> bool {
 
 pub struct Router {
     pub links: Arc<Links>,
-    uses_relays: AtomicBool,
+    uses_relays: bool,
     routes: Arc<Mutex<Routes>>,
     calls: mpsc::UnboundedSender<Call>,
 }
 
 impl Router {
-    pub fn start(links: Links) -> Self {
+    pub fn start(links: Links, member_count: usize) -> Self {
         let (links, routes) = (Arc::new(links), Arc::<Mutex<Routes>>::default());
         let (calls, receiver) = mpsc::unbounded_channel();
         tokio::spawn(send_batches(receiver, links.clone(), routes.clone()));
         Self {
             links,
-            uses_relays: AtomicBool::new(false),
+            uses_relays: member_count >= MIN_RELAYED_NODE_COUNT,
             routes,
             calls,
         }
-    }
-
-    pub fn set_node_count(&self, node_count: usize) {
-        let uses_relays = node_count >= MIN_RELAYED_NODE_COUNT;
-        self.uses_relays.store(uses_relays, Ordering::Relaxed);
     }
 
     /// Sends `message` to `target`, perhaps more than once. Returns `None` without a reply in
@@ -89,7 +83,7 @@ impl Router {
         call_timeout: Duration,
     ) -> Option<Reply> {
         let node = target.node_id;
-        if self.uses_relays.load(Ordering::Relaxed) && !self.routes.lock().prefers_direct(node) {
+        if self.uses_relays && !self.routes.lock().prefers_direct(node) {
             // A timeout here may come from this node's own load, so it changes no route.
             let call = self.call_through_relay(target, message.clone(), call_timeout);
             return wait_for_reply(&message, call_timeout, call).await?;
@@ -118,7 +112,7 @@ impl Router {
             let (reply_sender, mut reply) = oneshot::channel();
             let (relay_sender, relay) = oneshot::channel();
             _ = self.calls.send(Call {
-                target: target.clone(),
+                target,
                 message: message.clone(),
                 // The relay reports a silent target before this call times out.
                 timeout: call_timeout * 3 / 4,
@@ -129,7 +123,7 @@ impl Router {
             let sent_at = Instant::now();
             let result = match timeout(relay_timeout * (1 << attempt), &mut reply).await {
                 Ok(result) => result.ok(),
-                Err(_) if self.links.has_heard_from(&relay.address, sent_at) => reply.await.ok(),
+                Err(_) if self.links.has_heard_from(relay, sent_at) => reply.await.ok(),
                 Err(_) => None,
             };
             let (mut routes, now) = (self.routes.lock(), Instant::now());
@@ -139,7 +133,7 @@ impl Router {
                     routes.missed_by_relay_at.insert(target.node_id, now);
                     return None;
                 }
-                None => routes.record_relay_failure(relay.node_id),
+                None => routes.record_relay_failure(relay),
             }
         }
         None
@@ -155,38 +149,35 @@ impl Routes {
 
     fn record_relay_failure(&mut self, relay: NodeId) {
         self.failed_as_relay_at.insert(relay, Instant::now());
-        self.relays.retain(|_, target| target.node_id != relay);
+        self.relays.retain(|_, node| *node != relay);
     }
 
     /// Keeps the group's relay until it fails. Its successor is a target or another group's relay:
     /// one that never failed, or else the one that failed first. `calls` is not empty.
-    fn select_relay(&mut self, calls: &[Call]) -> Target {
+    fn select_relay(&mut self, calls: &[Call]) -> NodeId {
         let group = calls[0].target.node_id / GROUP_SIZE;
-        if let Some(relay) = self.relays.get(&group) {
-            return relay.clone();
+        if let Some(&relay) = self.relays.get(&group) {
+            return relay;
         }
         // Nodes with adjacent ids often fail together, so the order is random.
-        let mut targets: Vec<&Target> = calls.iter().map(|call| &call.target).collect();
+        let mut targets = Vec::from_iter(calls.iter().map(|call| call.target.node_id));
         fastrand::shuffle(&mut targets);
-        let get_last_failure = |node: &&Target| {
+        let get_last_failure = |node: &NodeId| {
             let failures = [&self.failed_as_relay_at, &self.missed_by_relay_at];
-            failures
-                .map(|times| times.get(&node.node_id))
-                .into_iter()
-                .max()
+            failures.map(|times| times.get(node)).into_iter().max()
         };
-        let candidates = targets.into_iter().chain(self.relays.values());
+        let candidates = targets.into_iter().chain(self.relays.values().copied());
         let relay = candidates.min_by_key(get_last_failure);
-        let relay = relay.expect("there is a target").clone();
-        self.relays.insert(group, relay.clone());
+        let relay = relay.expect("there is a target");
+        self.relays.insert(group, relay);
         relay
     }
 }
 
 /// Whether one frame can carry both messages. Entries with equal log ids are equal.
 fn are_equivalent(first: &Arc<Message>, second: &Arc<Message>) -> bool {
-    let are_requests_equal = match (&first.request, &second.request) {
-        (Request::Append { request: a, .. }, Request::Append { request: b, .. }) => {
+    match (&first.request, &second.request) {
+        (Request::Append(a), Request::Append(b)) => {
             (a.vote, a.prev_log_id, a.last_log_id(), a.leader_commit)
                 == (b.vote, b.prev_log_id, b.last_log_id(), b.leader_commit)
         }
@@ -196,8 +187,7 @@ fn are_equivalent(first: &Arc<Message>, second: &Arc<Message>) -> bool {
             (first.leader, a) == (second.leader, b)
         }
         _ => Arc::ptr_eq(first, second),
-    };
-    are_requests_equal && first.sender_generations == second.sender_generations
+    }
 }
 
 async fn send_batches(
@@ -222,10 +212,10 @@ async fn send_batches(
                 timeout: calls[0].timeout,
             };
             for call in calls {
-                _ = call.relay.send(relay.clone());
+                _ = call.relay.send(relay);
                 batch.calls.push((call.target, call.reply));
             }
-            links.send_batch(&relay.address, batch);
+            links.send_batch(relay, batch);
         }
     }
 }

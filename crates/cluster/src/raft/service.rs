@@ -7,26 +7,24 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{AppendEntriesRequest, AppendError, VoteRequest};
 use redb::Durability;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::io::InspectReader;
 
-use super::election::Elections;
-use super::generation::{GenerationFence, OutdatedLog};
 use super::handover::has_leadership_request;
+use super::history::History;
 use super::history_guard::HistoryGuard;
-use super::import::RunImporter;
-use super::membership_manager::MembershipManager;
 use super::messages::{
-    Admission, Announcement, CallFrame, MAX_FRAME_BYTES, Message, Reply, ReplyFrame, Request,
-    Target, TransferId,
+    Admission, CallFrame, FollowerReport, MAX_FRAME_BYTES, Message, PollResponse, Reply,
+    ReplyFrame, Request, Target, TransferId,
 };
 use super::reachability::{call_back, count_reachable_nodes};
 use super::replica::Replica;
-use super::types::{LogId, Snapshot, Types, Vote};
-use crate::log::Leader;
+use super::term::{LogId, Vote};
+use super::types::{Snapshot, SnapshotMeta, StoredMembership, Types};
 use crate::net::{Stream, split_into_frames};
 use crate::store::Store;
 
@@ -38,17 +36,21 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct LogService {
-    pub(super) replica: Arc<Replica>,
-    pub(super) fence: Arc<GenerationFence>,
-    pub(super) guard: HistoryGuard,
-    pub(super) elections: Arc<Elections>,
-    pub(super) membership: Arc<MembershipManager>,
-    pub(super) importer: RunImporter,
+    replica: Arc<Replica>,
+    guard: HistoryGuard,
     /// It is locked while a request of that transfer takes effect.
-    pub(super) transfer: tokio::sync::Mutex<Option<TransferId>>,
+    transfer: tokio::sync::Mutex<Option<TransferId>>,
 }
 
 impl LogService {
+    pub(super) fn new(replica: Arc<Replica>) -> Self {
+        Self {
+            guard: HistoryGuard::new(replica.clone()),
+            replica,
+            transfer: None.into(),
+        }
+    }
+
     /// Serves one connection of the log service until it fails.
     pub async fn serve_connection(self: Arc<Self>, stream: Stream) -> io::Result<()> {
         let has_new_bytes = Arc::new(AtomicBool::new(false));
@@ -96,7 +98,7 @@ impl LogService {
             (frame.calls.iter()).any(|call| call.1.node_id != self.replica.node_id);
         let answer_call = async |(call_id, target): (_, Target)| {
             let reply = if target.node_id == service.replica.node_id {
-                service.answer_call(message, &target).await
+                service.answer_call(message, target.admission).await
             } else if !frame.may_relay {
                 None
             } else {
@@ -121,72 +123,26 @@ impl LogService {
         }
     }
 
-    /// Returns `None` if the log of the sender is outdated, or if this node cannot use its own.
-    async fn answer_call(&self, message: &Message, target: &Target) -> Option<Reply> {
-        let Message {
-            sender_generations: sender,
-            leader,
-            request,
-            ..
-        } = message;
-        let own = &self.replica.get_generations();
-        // Only leaders and candidates have had a quorum. Any other node may have missed a restore.
-        let needs_quorum = leader.is_some()
-            || matches!(
-                request,
-                Request::Vote(_) | Request::TransferLeader(_) | Request::ReplaceLog(_)
-            );
-        let has_proven_quorum = self.guard.has_proven_quorum(message, target.admission);
-        if needs_quorum {
-            if !own.settled.includes(&sender.settled)
-                && self.replica.get_position().has_discarded_sender(sender)
-                && !(leader.is_some() && has_proven_quorum)
-            {
-                return leader.map(|_| Reply::NotAdmitted(self.guard.get_challenge()));
-            }
-            // A log that only lags gets the generation by replication, because the sender may need its vote.
-            if has_proven_quorum || own.stored.includes(&sender.get_proven()) {
-                self.fence.adopt_generation(sender);
-            }
-        }
-        if !self.fence.may_answer(sender) || self.replica.is_disk_stalled() {
+    /// Returns `None` if this node cannot use its log.
+    async fn answer_call(&self, message: &Message, admission: Option<Admission>) -> Option<Reply> {
+        if self.replica.is_disk_stalled() {
             return None;
         }
-        match request {
-            // Only a leader that knows the sender's generation may refuse it.
-            Request::Announce(announcement) if own.is_outdated_by(sender) => {
-                self.fence
-                    .record_announcement(announcement, sender, &self.membership);
-                None
+        if let Some(leader) = message.leader
+            && self.may_store(admission)
+        {
+            if let Request::VerifyLeader(log) = &message.request {
+                return self.guard.verify_leader(leader, log, admission).await;
             }
-            Request::Announce(..) => self.answer_request(request, None).await,
-            Request::Poll {
-                candidate_log: Some(log),
-            } => self.guard.answer_candidate(log, sender).await,
-            Request::GetSummary if own.is_outdated_by(sender) => None,
-            Request::Poll { .. } | Request::Campaign | Request::GetSummary => {
-                self.answer_request(request, None).await
-            }
-            _ if sender.is_outdated_by(own) => None,
-            Request::VerifyLeader(log) if self.may_store(target.admission) => {
-                self.guard
-                    .verify_leader((*leader)?, log, sender, has_proven_quorum)
-                    .await
-            }
-            _ => {
-                if let Some(leader) = *leader
-                    && self.may_store(target.admission)
-                    && !self.guard.is_verified(leader, message).await?
-                {
-                    return Some(Reply::UnverifiedLeader);
-                }
-                self.answer_request(request, target.admission).await
+            if !self.guard.is_verified(leader, &message.request).await? {
+                return Some(Reply::UnverifiedLeader);
             }
         }
+        self.answer_request(&message.request, admission).await
     }
 
     fn may_store(&self, admission: Option<Admission>) -> bool {
-        let gate = &self.replica.gate;
+        let gate = &self.replica.transport.gate;
         gate.validate(admission).is_some() || gate.is_admitted()
     }
 
@@ -196,25 +152,21 @@ impl LogService {
         request: &Request,
         admission: Option<Admission>,
     ) -> Option<Reply> {
-        let admission = self.replica.gate.validate(admission);
+        let admission = self.replica.transport.gate.validate(admission);
+        let incarnation = self.replica.transport.gate.incarnation;
         let may_store = self.may_store(admission);
         Some(match request {
-            Request::Append {
-                request,
-                leader_address,
-            } => {
-                if may_store {
-                    return self
-                        .append_entries(request, admission, leader_address)
-                        .await;
-                }
-                self.record_leader(request, leader_address);
-                Reply::NotAdmitted(self.replica.gate.incarnation)
+            Request::Append(request) if may_store => {
+                self.append_entries(request, admission).await?
+            }
+            Request::Append(request) => {
+                self.record_leader(request);
+                Reply::NotAdmitted(incarnation)
             }
             Request::ListRuns | Request::StoreRuns(..) | Request::InstallSnapshot(..)
                 if !may_store =>
             {
-                Reply::NotAdmitted(self.replica.gate.incarnation)
+                Reply::NotAdmitted(incarnation)
             }
             Request::ListRuns => {
                 let list = |store: &Store| {
@@ -240,7 +192,10 @@ impl LogService {
                 self.truncate_superseded_entries(*vote, meta.last_log_id)
                     .await?;
                 let snapshot = Snapshot {
-                    meta: meta.clone(),
+                    meta: SnapshotMeta {
+                        last_membership: self.get_membership(),
+                        ..meta.clone()
+                    },
                     snapshot: applied.clone(),
                 };
                 let response = self
@@ -252,7 +207,7 @@ impl LogService {
             }
             Request::Vote(request) => self.answer_vote(request, admission).await?,
             Request::TransferLeader(request) if self.replica.is_confirmed() => {
-                self.replica.transport.issuer.revoke_all();
+                self.replica.transport.begin_candidacy(None);
                 _ = self
                     .replica
                     .raft
@@ -261,33 +216,45 @@ impl LogService {
                 Reply::Done
             }
             Request::TransferLeader(_) | Request::VerifyLeader(_) => {
-                Reply::NotAdmitted(self.replica.gate.incarnation)
+                Reply::NotAdmitted(incarnation)
             }
-            Request::Poll { .. } => Reply::Position(self.replica.get_position()),
-            Request::ReplaceLog(incarnation) => {
-                if *incarnation == self.replica.gate.incarnation {
-                    self.replica.replace_log(OutdatedLog::Fork);
-                }
-                Reply::Done
-            }
-            Request::GetSummary => {
-                let position = self.replica.get_position();
-                position.leader.filter(|_| position.is_confirmed)?;
-                Reply::Summary(self.replica.read_summary().await?)
-            }
+            Request::Poll(Some(history)) => Reply::Poll(self.answer_candidate(history).await?),
+            Request::Poll(None) => Reply::Poll(self.replica.create_poll_response()),
+            Request::GetVote => Reply::CurrentVote(incarnation, self.replica.read_vote().await?),
+            Request::GetLegacySummary => Reply::LegacySummary(self.replica.get_legacy_summary()),
             Request::Probe(nodes) => {
                 Reply::ReachableCount(count_reachable_nodes(&self.replica, nodes).await)
             }
-            Request::CallBack(node, address, _) => call_back(&self.replica, *node, address).await?,
+            Request::CallBack(node, _) => call_back(&self.replica, *node).await?,
             Request::Ping(_) => Reply::Done,
-            Request::Import(commands) => self.importer.commit_batch(commands.clone()).await?,
             Request::Campaign => {
-                self.elections.request_campaign();
+                self.replica.campaign_requested.notify_one();
                 Reply::Done
             }
-            Request::Announce(Announcement { node_id, node, .. }) => {
-                self.membership.answer_announcement(*node_id, node).await
+            Request::ResumeReplication(node) => {
+                _ = self.replica.raft.trigger().reset_backoff([*node]).await;
+                Reply::Done
             }
+        })
+    }
+
+    fn get_membership(&self) -> StoredMembership {
+        let metrics = self.replica.raft.server_metrics();
+        StoredMembership::clone(&metrics.borrow_watched().membership_config)
+    }
+
+    async fn answer_candidate(&self, history: &History) -> Option<PollResponse> {
+        let own = self.replica.transport.read_summary().await?;
+        let last_log_id = own.history.get_last_log_id();
+        let common_length = own.history.find_common_length(history);
+        if common_length >= own.committed_length && history.get_last_log_id() >= last_log_id {
+            self.replica.leadership.record_poll();
+        }
+        Some(PollResponse {
+            last_log_id,
+            committed_length: own.committed_length,
+            common_length,
+            ..self.replica.create_poll_response()
         })
     }
 
@@ -295,7 +262,6 @@ impl LogService {
         &self,
         request: &AppendEntriesRequest<Types>,
         admission: Option<Admission>,
-        leader_address: &str,
     ) -> Option<Reply> {
         let reply = match self
             .replica
@@ -304,16 +270,18 @@ impl LogService {
             .await
             .ok()?
         {
-            Ok(log_id) => Reply::Appended {
+            Ok(log_id) => Reply::Appended(
                 log_id,
-                is_disk_low: self.replica.disk.store.is_disk_low(),
-                requests_leadership: has_leadership_request(&self.replica, request.vote),
-            },
+                FollowerReport {
+                    requests_leadership: has_leadership_request(&self.replica, request.vote),
+                    ..self.replica.create_report()
+                },
+            ),
             Err(AppendError::Conflict { log_id, .. }) => Reply::Conflict(log_id),
             Err(AppendError::HigherVote(vote)) => return Some(Reply::HigherVote(vote)),
         };
-        self.replica.gate.admit(admission);
-        self.record_leader(request, leader_address);
+        self.replica.transport.gate.admit(admission);
+        self.record_leader(request);
         Some(reply)
     }
 
@@ -353,15 +321,12 @@ impl LogService {
         Some(())
     }
 
-    fn record_leader(&self, request: &AppendEntriesRequest<Types>, address: &str) {
-        let leader_id = request.vote.leader_id;
-        let leader = Leader {
-            node_id: leader_id.node_id,
-            address: address.to_owned(),
-            term: leader_id.term.get_counter(),
-        };
-        let is_ready = (request.leader_commit).is_some_and(|log_id| log_id.leader_id == leader_id);
-        self.replica.leadership.record_contact(leader, is_ready);
+    fn record_leader(&self, request: &AppendEntriesRequest<Types>) {
+        let is_own_entry = |log_id: LogId| log_id.leader_id == request.vote.leader_id;
+        (self.replica).record_leader(
+            request.vote,
+            request.leader_commit.is_some_and(is_own_entry),
+        );
     }
 
     async fn answer_vote(
@@ -369,12 +334,12 @@ impl LogService {
         request: &VoteRequest<Types>,
         admission: Option<Admission>,
     ) -> Option<Reply> {
-        if admission.is_none() && !self.replica.is_confirmed() {
-            return Some(Reply::NotAdmitted(self.replica.gate.incarnation));
+        let has_permit = admission.is_some_and(|admission| admission.catch_up_log_id.is_none());
+        if !has_permit && !self.replica.is_confirmed() {
+            return Some(Reply::NotAdmitted(self.replica.transport.gate.incarnation));
         }
         let response = self.replica.raft.vote(request.clone()).await.ok()?;
         if response.vote_granted {
-            self.replica.gate.admit(admission);
             self.replica.leadership.record_vote();
         }
         Some(Reply::Vote(response))

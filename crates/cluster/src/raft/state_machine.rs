@@ -3,7 +3,6 @@
 //! A snapshot holds the runs that have not ended. The others are in the store, and are sent to a
 //! follower before its snapshot.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -14,10 +13,12 @@ use redb::Durability;
 use tokio::sync::watch;
 
 use super::disk::Disk;
-use super::types::{Applied, LogId, Payload, Snapshot, SnapshotMeta, StoredMembership, Types};
+use super::membership::Membership;
+use super::term::LogId;
+use super::types::{Applied, Payload, Snapshot, SnapshotMeta, StoredMembership, Types};
+use crate::RunId;
 use crate::log::{Command, LogState, Rejection};
 use crate::store::{Store, remove_runs, write_record};
-use crate::{NodeId, RunId};
 
 const SNAPSHOT_RECORD: &str = "snapshot";
 
@@ -27,37 +28,29 @@ pub struct StateMachine {
     disk: Disk,
     meta: SnapshotMeta,
     pub runs: watch::Sender<Arc<LogState>>,
-    pub retired_nodes: watch::Sender<BTreeSet<NodeId>>,
 }
 
 impl StateMachine {
-    /// Starts from the stored snapshot.
-    pub fn load(disk: Disk) -> io::Result<Self> {
-        let (meta, applied) = read_snapshot(&disk.store)?.unwrap_or_default();
+    /// Starts from the stored snapshot, with `membership` in place of its own.
+    pub fn load(disk: Disk, membership: Membership) -> io::Result<Self> {
+        let (mut meta, applied) = read_snapshot(&disk.store)?.unwrap_or_default();
+        meta.last_membership = StoredMembership::new(None, membership);
         let mut state_machine = Self {
             disk,
             meta: SnapshotMeta::default(),
             runs: watch::Sender::default(),
-            retired_nodes: watch::Sender::default(),
         };
         state_machine.restore_snapshot(meta, applied);
         Ok(state_machine)
     }
 
-    fn restore_snapshot(&mut self, meta: SnapshotMeta, mut applied: Applied) {
-        // A snapshot of log format 1 or 2 has no history.
-        if let Some(log_id) = meta.last_log_id {
-            applied.history.insert_log_id(log_id);
-        }
+    fn restore_snapshot(&mut self, meta: SnapshotMeta, applied: Applied) {
         let tracker = &self.disk.history;
-        if applied.runs.last_run_id > 0 {
-            tracker.record_run();
-        }
         tracker.record_commit(meta.last_log_id.next_index());
         *tracker.applied.lock() = applied.history;
+        *tracker.migrated.lock() = applied.migrated_history;
         self.meta = meta;
         self.runs.send_replace(applied.runs);
-        self.retired_nodes.send_replace(applied.retired_nodes);
     }
 
     /// Applies `commands` in one transaction and publishes one state.
@@ -106,7 +99,7 @@ impl RaftStateMachine<Types> for StateMachine {
     where
         Entries: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let (mut commands, mut responders) = (Vec::new(), Vec::new());
+        let (mut commands, mut responders, mut migrated_history) = (Vec::new(), Vec::new(), None);
         while let Some((entry, responder)) = entries.try_next().await? {
             responders.push((
                 responder,
@@ -117,9 +110,8 @@ impl RaftStateMachine<Types> for StateMachine {
                 EntryPayload::Normal(Payload::Run(command)) => {
                     commands.push(command);
                 }
-                EntryPayload::Normal(Payload::RetireNode(node)) => {
-                    self.retired_nodes
-                        .send_modify(|nodes| _ = nodes.insert(node));
+                EntryPayload::Normal(Payload::CompleteMigration(history)) => {
+                    migrated_history = Some(history);
                 }
                 EntryPayload::Membership(membership) => {
                     self.meta.last_membership =
@@ -130,6 +122,9 @@ impl RaftStateMachine<Types> for StateMachine {
             (self.disk.history.applied.lock()).insert_log_id(entry.log_id);
         }
         let mut responses = self.apply_commands(commands).await?.into_iter();
+        if migrated_history.is_some() {
+            *self.disk.history.migrated.lock() = migrated_history;
+        }
         for (responder, is_command) in responders {
             let response = is_command.then(|| responses.next()).flatten();
             if let Some(responder) = responder {
@@ -146,7 +141,7 @@ impl RaftStateMachine<Types> for StateMachine {
                 meta: self.meta.clone(),
                 snapshot: Applied {
                     runs: self.runs.borrow().clone(),
-                    retired_nodes: self.retired_nodes.borrow().clone(),
+                    migrated_history: self.disk.history.migrated.lock().clone(),
                     history: self.disk.history.applied.lock().clone(),
                 },
             },
@@ -196,8 +191,8 @@ mod tests {
             let directory = tempfile::tempdir().unwrap();
             let store = Store::open(&directory.path().join("log.redb"), "test").unwrap();
             let disk = Disk::start(store).unwrap();
-            let state_machine = StateMachine::load(disk.clone()).unwrap();
-            Ok((directory, LogStore::new(disk), state_machine))
+            let state_machine = StateMachine::load(disk.clone(), Membership::default()).unwrap();
+            Ok((directory, LogStore::load(disk).unwrap(), state_machine))
         }
     }
 

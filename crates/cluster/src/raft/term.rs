@@ -1,11 +1,17 @@
-//! Raft's term, made unique across restores and second formations.
+//! Raft's term, made unique, and the ids that contain it.
 
 use std::fmt;
 
+use openraft::impls::leader_id_adv::LeaderId;
 use openraft::vote::RaftTerm;
 use serde::{Deserialize, Serialize};
 
-/// A restored log repeats the counters of the log that was lost. With the nonce, equal log ids still
+use crate::NodeId;
+
+pub type LogId = openraft::LogId<LeaderId<Term, NodeId>>;
+pub type Vote = openraft::Vote<LeaderId<Term, NodeId>>;
+
+/// A member with an old disk repeats counters that it has used before. With the nonce, equal log ids still
 /// imply equal entries, as Raft's log matching requires.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "u64", into = "u64")]

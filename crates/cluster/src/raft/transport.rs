@@ -1,7 +1,7 @@
 //! openraft's network interface.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -10,20 +10,21 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
+use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
-use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::admission::Issuer;
+use super::admission::{Gate, Issuer};
 use super::disk::Disk;
-use super::messages::{Generations, Message, Reply, Request, Target};
+use super::history::LogSummary;
+use super::messages::{FollowerReport, Message, Reply, Request, Target};
+use super::recovery::Recovery;
 use super::router::Router;
-use super::state_machine::read_snapshot;
+use super::state_machine::{Raft, read_snapshot};
+use super::term::Vote;
 use super::timing::Timing;
-use super::types::{Applied, Snapshot, Types, Vote};
+use super::types::{Applied, Snapshot, Types};
 use crate::NodeId;
-use crate::config::NodeConfig;
 use crate::store::Store;
 
 /// A longer request would delay the heartbeats behind it on a slow link.
@@ -34,29 +35,87 @@ const SNAPSHOT_CHUNK_TIMEOUT: Duration = Duration::from_secs(20);
 const APPEND_TIMEOUT_FACTOR: u32 = 8;
 
 pub struct Transport {
-    pub own_address: String,
+    /// The instance that uses this transport.
+    pub raft: OnceLock<Raft>,
     pub router: Router,
+    pub gate: Gate,
     pub issuer: Issuer,
-    pub generations: watch::Sender<Generations>,
-    /// The followers whose last answer said that their disk is nearly full, unless a request has failed since.
-    pub low_disk_nodes: Mutex<BTreeSet<NodeId>>,
+    /// The recovery of this node's last candidacy, if that was one.
+    recovery: Mutex<Option<Arc<Recovery>>>,
+    /// The last report of each follower, unless a request has failed since.
+    pub reports: Mutex<BTreeMap<NodeId, FollowerReport>>,
     /// The round-trip time of each follower's last request with entries, unless a request has failed since.
     pub append_times: Mutex<BTreeMap<NodeId, Duration>>,
     /// The followers whose last request with entries had no answer, although heartbeats may have one.
     pub failed_appends: Mutex<BTreeSet<NodeId>>,
-    /// The followers whose last answer asked for the leadership.
-    pub leadership_requests: Mutex<BTreeSet<NodeId>>,
     /// The vote of a leadership that this node has given up. It replicates nothing under that vote.
     pub resigned_vote: Mutex<Option<Vote>>,
-    pub disk: Disk,
-    pub timing: Arc<Timing>,
+    disk: Disk,
+    timing: Arc<Timing>,
 }
 
 impl Transport {
-    pub fn create_target(&self, node_id: NodeId, address: &str) -> Target {
+    pub fn new(router: Router, disk: Disk, timing: Arc<Timing>) -> Self {
+        Self {
+            raft: OnceLock::new(),
+            router,
+            gate: Gate::new(),
+            issuer: Issuer::default(),
+            recovery: Mutex::default(),
+            reports: Mutex::default(),
+            append_times: Mutex::default(),
+            failed_appends: Mutex::default(),
+            resigned_vote: Mutex::default(),
+            disk,
+            timing,
+        }
+    }
+
+    /// Call this before openraft starts an election. Without `recovery`, this node must be confirmed.
+    pub fn begin_candidacy(&self, recovery: Option<Arc<Recovery>>) {
+        self.issuer.revoke_all();
+        *self.recovery.lock() = recovery;
+    }
+
+    /// Returns the recovery that has the term of `vote`, until it has succeeded.
+    fn find_recovery(&self, vote: Vote) -> Option<Arc<Recovery>> {
+        self.recovery.lock().clone().filter(|recovery| {
+            recovery.has_term(vote) && *recovery.first_entry.outcome.borrow() != Some(true)
+        })
+    }
+
+    /// Returns the followers whose report satisfies `predicate`.
+    pub fn list_reporters(&self, predicate: fn(&FollowerReport) -> bool) -> BTreeSet<NodeId> {
+        let reports = self.reports.lock();
+        let matches = reports.iter().filter(|(_, report)| predicate(report));
+        matches.map(|(&node, _)| node).collect()
+    }
+
+    /// Describes this node's log. Returns `None` while a snapshot is being installed, or if the log has stopped.
+    pub async fn read_summary(&self) -> Option<LogSummary> {
+        let tracker = self.disk.history.clone();
+        let read = self.raft.get()?.with_raft_state(move |state| {
+            let summary = LogSummary {
+                history: tracker.applied.lock().clone(),
+                committed_length: tracker.get_committed_length(),
+            };
+            (summary, state.log_ids.clone())
+        });
+        let (mut summary, log_ids) = read.await.ok()?;
+        if log_ids.purged().copied() > summary.history.get_last_log_id() {
+            return None;
+        }
+        let mut next = log_ids.last().copied();
+        while let Some(log_id) = next {
+            summary.history.insert_log_id(log_id);
+            next = (log_id.index.checked_sub(1)).and_then(|index| log_ids.get(index));
+        }
+        Some(summary)
+    }
+
+    pub fn create_target(&self, node_id: NodeId) -> Target {
         Target {
             node_id,
-            address: address.to_owned(),
             admission: self.issuer.get_admission(node_id),
         }
     }
@@ -67,12 +126,11 @@ impl Transport {
 
     fn create_leader_message(&self, leader: Option<Vote>, request: Request) -> Arc<Message> {
         let has_payload = match &request {
-            Request::Append { request, .. } => !request.entries.is_empty(),
-            Request::StoreRuns(..) | Request::InstallSnapshot(..) | Request::Import(_) => true,
+            Request::Append(request) => !request.entries.is_empty(),
+            Request::StoreRuns(..) | Request::InstallSnapshot(..) => true,
             _ => false,
         };
         Arc::new(Message {
-            sender_generations: self.generations.borrow().clone(),
             leader,
             is_large: has_payload
                 && postcard::to_slice(&request, &mut [0; MAX_SMALL_REQUEST_BYTES]).is_err(),
@@ -84,11 +142,10 @@ impl Transport {
 impl RaftNetworkFactory<Types> for Arc<Transport> {
     type Network = Peer;
 
-    async fn new_client(&mut self, node_id: NodeId, node: &NodeConfig) -> Peer {
+    async fn new_client(&mut self, node_id: NodeId, _: &EmptyNode) -> Peer {
         Peer {
             transport: self.clone(),
             node_id,
-            address: node.address.clone(),
         }
     }
 }
@@ -97,7 +154,7 @@ impl RaftNetworkFactory<Types> for Arc<Transport> {
 ///
 /// An old disk can hold a vote for this node from a lost history. openraft would resume that leadership
 /// without an election, and give its log ids to other entries.
-fn disown_vote(own: Vote, received: Vote) -> Vote {
+fn replace_own_stale_vote(own: Vote, received: Vote) -> Vote {
     let (own, leader_id) = (own.leader_id, received.leader_id);
     match leader_id.node_id == own.node_id && leader_id.term > own.term {
         true => Vote::new(leader_id.term, NodeId::MAX),
@@ -105,41 +162,66 @@ fn disown_vote(own: Vote, received: Vote) -> Vote {
     }
 }
 
+/// Converts an unexpected reply into an error.
+fn create_error(reply: Option<Reply>) -> Unreachable<Types> {
+    Unreachable::new(&AnyError::error(format!("the reply is {reply:?}")))
+}
+
 pub struct Peer {
     transport: Arc<Transport>,
     node_id: NodeId,
-    address: String,
 }
 
 impl Peer {
-    async fn call(&self, request: Request, timeout: Duration) -> Option<Reply> {
-        (self.send_message(self.transport.create_message(request), timeout)).await
-    }
-
-    /// Sends a request that replicates the log of the leader `vote`.
+    /// Sends a request that replicates the log of the leader `vote`. Returns `None` without a reply.
     async fn replicate(&self, vote: Vote, request: Request, timeout: Duration) -> Option<Reply> {
         if *self.transport.resigned_vote.lock() == Some(vote) {
             return None;
         }
+        let recovery = self.transport.find_recovery(vote);
         let create_message = |request| self.transport.create_leader_message(Some(vote), request);
+        let send = |message| self.send_message(message, recovery.as_deref(), timeout);
         let message = create_message(request);
-        match self.send_message(message.clone(), timeout).await? {
-            Reply::UnverifiedLeader => {}
-            reply => return Some(reply),
+        let mut reply = send(message.clone()).await?;
+        if let Reply::UnverifiedLeader = reply {
+            let summary = self.transport.read_summary().await?;
+            reply = match send(create_message(Request::VerifyLeader(summary))).await? {
+                Reply::Done => send(message).await?,
+                reply => reply,
+            };
         }
-        let summary = self.transport.disk.history.read_summary().await?;
-        let verification = create_message(Request::VerifyLeader(summary));
-        match self.send_message(verification, timeout).await? {
-            Reply::Done => self.send_message(message, timeout).await,
-            reply => Some(reply),
-        }
+        let may_count = match (&reply, recovery) {
+            // openraft commits an entry of an earlier term only through one of its own.
+            (Reply::Appended(Some(log_id), _), Some(recovery))
+                if log_id.leader_id == vote.leader_id =>
+            {
+                recovery.first_entry.wait_for_quorum(self.node_id).await
+            }
+            (&Reply::NotAdmitted(incarnation), None) => {
+                self.transport.issuer.add_waiting(self.node_id, incarnation);
+                true
+            }
+            _ => true,
+        };
+        may_count.then_some(reply)
     }
 
-    async fn send_message(&self, message: Arc<Message>, timeout: Duration) -> Option<Reply> {
-        let target = self.transport.create_target(self.node_id, &self.address);
+    async fn send_message(
+        &self,
+        message: Arc<Message>,
+        recovery: Option<&Recovery>,
+        timeout: Duration,
+    ) -> Option<Reply> {
+        let mut target = self.transport.create_target(self.node_id);
+        match recovery {
+            Some(recovery) => target.admission = recovery.create_permit(self.node_id),
+            // openraft counts this node in every quorum.
+            None if !self.transport.gate.is_admitted() => return None,
+            None => {}
+        }
         let router = &self.transport.router;
         match message.request {
-            Request::Append { .. }
+            Request::Append(_)
             | Request::VerifyLeader(_)
             | Request::Vote(_)
             | Request::TransferLeader(_) => router.call(target, message, timeout).await,
@@ -147,19 +229,22 @@ impl Peer {
         }
     }
 
-    fn update_set(&self, nodes: &Mutex<BTreeSet<NodeId>>, contains_peer: bool) {
-        match contains_peer {
-            true => nodes.lock().insert(self.node_id),
-            false => nodes.lock().remove(&self.node_id),
-        };
-    }
-
-    /// Converts an unexpected reply into an error.
-    fn create_error(&self, reply: Option<Reply>) -> Unreachable<Types> {
-        if let Some(Reply::NotAdmitted(incarnation)) = reply {
-            self.transport.issuer.add_waiting(self.node_id, incarnation);
+    fn record_append(&self, reply: Option<&Reply>, entries_sent_at: Option<Instant>) {
+        let (transport, node) = (&self.transport, self.node_id);
+        if entries_sent_at.is_some() {
+            match reply {
+                Some(_) => transport.failed_appends.lock().remove(&node),
+                None => transport.failed_appends.lock().insert(node),
+            };
         }
-        Unreachable::new(&AnyError::error(format!("the reply is {reply:?}")))
+        if let Some(Reply::Appended(_, report)) = reply {
+            transport.reports.lock().insert(node, report.clone());
+            (transport.append_times.lock())
+                .extend(entries_sent_at.map(|time| (node, time.elapsed())));
+        } else {
+            transport.reports.lock().remove(&node);
+            transport.append_times.lock().remove(&node);
+        }
     }
 
     async fn read_store<T: Send + 'static>(
@@ -180,7 +265,7 @@ impl Peer {
         own.retain(|run| snapshot.runs.has_ended_run(run.0));
         let (stored, transfer) = match call(Request::ListRuns).await {
             Some(Reply::StoredRuns(stored, transfer)) => (stored, transfer),
-            reply => return Err(self.create_error(reply)),
+            reply => return Err(create_error(reply)),
         };
         let (mut copied, mut missing) = (BTreeSet::new(), Vec::new());
         for run in own.into_iter().rev() {
@@ -201,7 +286,7 @@ impl Peer {
             copied.extend(runs.iter().map(|run| run.id));
             match call(Request::StoreRuns(runs, transfer)).await {
                 Some(Reply::Done) => {}
-                reply => return Err(self.create_error(reply)),
+                reply => return Err(create_error(reply)),
             }
         }
         // A later snapshot may have removed rows that the entries after this one depend on.
@@ -222,10 +307,10 @@ impl Peer {
         }
         let request = Request::InstallSnapshot(vote, meta, snapshot, transfer);
         match call(request).await {
-            Some(Reply::SnapshotInstalled(received)) => {
-                Ok(SnapshotResponse::new(disown_vote(vote, received)))
-            }
-            reply => Err(self.create_error(reply)),
+            Some(Reply::SnapshotInstalled(received)) => Ok(SnapshotResponse::new(
+                replace_own_stale_vote(vote, received),
+            )),
+            reply => Err(create_error(reply)),
         }
     }
 }
@@ -244,37 +329,17 @@ impl RaftNetworkV2<Types> for Peer {
             timeout *= APPEND_TIMEOUT_FACTOR;
         }
         let vote = request.vote;
-        let request = Request::Append {
-            request,
-            leader_address: self.transport.own_address.clone(),
-        };
-        let reply = self.replicate(vote, request, timeout).await;
-        if reply.is_none() {
-            self.update_set(&self.transport.low_disk_nodes, false);
-        }
-        if sent_at.is_some() {
-            self.update_set(&self.transport.failed_appends, reply.is_none());
-        }
-        if !matches!(reply, Some(Reply::Appended { .. })) {
-            self.transport.append_times.lock().remove(&self.node_id);
-        } else if let Some(time) = sent_at {
-            (self.transport.append_times.lock()).insert(self.node_id, time.elapsed());
-        }
+        let reply = self
+            .replicate(vote, Request::Append(request), timeout)
+            .await;
+        self.record_append(reply.as_ref(), sent_at);
         match reply {
-            Some(Reply::Appended {
-                log_id,
-                is_disk_low,
-                requests_leadership,
-            }) => {
-                self.update_set(&self.transport.low_disk_nodes, is_disk_low);
-                self.update_set(&self.transport.leadership_requests, requests_leadership);
-                Ok(Ok(log_id))
-            }
+            Some(Reply::Appended(log_id, _)) => Ok(Ok(log_id)),
             Some(Reply::Conflict(log_id)) => Ok(Err(AppendError::Conflict { log_id, hint: None })),
-            Some(Reply::HigherVote(received)) => {
-                Ok(Err(AppendError::HigherVote(disown_vote(vote, received))))
-            }
-            reply => Err(self.create_error(reply).into()),
+            Some(Reply::HigherVote(received)) => Ok(Err(AppendError::HigherVote(
+                replace_own_stale_vote(vote, received),
+            ))),
+            reply => Err(create_error(reply).into()),
         }
     }
 
@@ -284,13 +349,28 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let timeout = self.transport.timing.get_failure_timeout() * APPEND_TIMEOUT_FACTOR;
-        let vote = request.vote;
-        match self.call(Request::Vote(request), timeout).await {
+        let (vote, last_log_id) = (request.vote, request.last_log_id);
+        let recovery = self.transport.find_recovery(vote);
+        let message = self.transport.create_message(Request::Vote(request));
+        let mut reply = self
+            .send_message(message, recovery.as_deref(), timeout)
+            .await;
+        if let Some(recovery) = recovery {
+            if matches!(&reply, Some(Reply::Vote(response)) if response.last_log_id > last_log_id) {
+                recovery.electorate.record_longer_log(self.node_id);
+            }
+            if !matches!(&reply, Some(Reply::Vote(response)) if response.vote_granted) {
+                recovery.votes.record_reply(self.node_id, false);
+            } else if !recovery.votes.wait_for_quorum(self.node_id).await {
+                reply = None;
+            }
+        }
+        match reply {
             Some(Reply::Vote(mut response)) => {
-                response.vote = disown_vote(vote, response.vote);
+                response.vote = replace_own_stale_vote(vote, response.vote);
                 Ok(response)
             }
-            reply => Err(self.create_error(reply).into()),
+            reply => Err(create_error(reply).into()),
         }
     }
 
@@ -313,13 +393,13 @@ impl RaftNetworkV2<Types> for Peer {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        let request = Request::TransferLeader(request);
-        match self
-            .call(request, self.transport.timing.get_failure_timeout())
-            .await
-        {
+        let message = self
+            .transport
+            .create_message(Request::TransferLeader(request));
+        let timeout = self.transport.timing.get_failure_timeout();
+        match self.send_message(message, None, timeout).await {
             Some(Reply::Done) => Ok(Ok(())),
-            reply => Err(self.create_error(reply).into()),
+            reply => Err(create_error(reply).into()),
         }
     }
 }

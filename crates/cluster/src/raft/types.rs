@@ -1,6 +1,6 @@
 //! The types with which openraft is instantiated.
 
-use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::fmt;
 use std::sync::Arc;
 
@@ -8,25 +8,22 @@ use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
 use super::history::History;
-use super::membership::{Membership, MembershipEdit};
+use super::membership::Membership;
 use super::term::Term;
-use crate::config::NodeConfig;
+use crate::RunId;
 use crate::log::{Command, LogState, Rejection};
-use crate::{NodeId, RunId};
 
 openraft::declare_raft_types!(
     pub Types:
         D = Payload,
         R = Option<Result<RunId, Rejection>>,
-        Node = NodeConfig,
+        Node = openraft::EmptyNode,
         Term = Term,
         Membership = Membership,
-        MembershipEdit = MembershipEdit,
+        MembershipEdit = Infallible,
 );
 
 pub type Entry = alias::EntryOf<Types>;
-pub type LogId = alias::LogIdOf<Types>;
-pub type Vote = alias::VoteOf<Types>;
 pub type StoredMembership = alias::StoredMembershipOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub type Snapshot = alias::SnapshotOf<Types, Applied>;
@@ -34,15 +31,15 @@ pub type Snapshot = alias::SnapshotOf<Types, Applied>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Payload {
     Run(Command),
-    /// Bars a node from the cluster for good.
-    RetireNode(NodeId),
+    /// Follows the runs of the legacy log that has this history.
+    CompleteMigration(History),
 }
 
 impl fmt::Display for Payload {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Run(_) => formatter.write_str("run command"),
-            Self::RetireNode(node) => write!(formatter, "retire node {node}"),
+            Self::CompleteMigration(_) => formatter.write_str("complete the migration"),
         }
     }
 }
@@ -51,7 +48,7 @@ impl fmt::Display for Payload {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Applied {
     pub runs: Arc<LogState>,
-    pub retired_nodes: BTreeSet<NodeId>,
-    #[serde(default)]
     pub history: History,
+    /// See [`Payload::CompleteMigration`].
+    pub migrated_history: Option<History>,
 }

@@ -1,4 +1,4 @@
-//! The roles of the current members of the cluster.
+//! The roles of the members of the cluster.
 
 use std::collections::BTreeSet;
 
@@ -6,15 +6,14 @@ use crate::NodeId;
 use crate::config::Role;
 use crate::raft::LogMember;
 
-/// Returns the workers and the coordinators. A node's cluster file lacks the nodes that were added later.
+/// Returns the workers and the coordinators.
 pub(crate) fn list_nodes_by_role(log: &LogMember) -> (BTreeSet<NodeId>, BTreeSet<NodeId>) {
-    let (members, retired_nodes) = (
-        log.membership.list_members(),
-        log.membership.list_retired_nodes(),
-    );
     let list_nodes = |role| {
-        let members = members.iter().filter(|member| member.role == role);
-        &BTreeSet::from_iter(members.map(|member| member.node_id)) - &retired_nodes
+        let nodes = log.get_cluster_config().iter_nodes();
+        nodes
+            .filter(|(_, node)| node.role == role)
+            .map(|(id, _)| id)
+            .collect()
     };
     (list_nodes(Role::Worker), list_nodes(Role::Coordinator))
 }

@@ -48,7 +48,7 @@ const ROLLBACK_PROGRESS: f64 = 0.3;
 /// The cause with which an intact log of another owner or a later version is refused.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct ForeignLog(String);
+pub struct ForeignLog(pub String);
 
 pub struct Store {
     /// Only [`Self::shrink_file`] locks it for writing.

@@ -142,8 +142,7 @@ async fn accept_links(listener: TcpListener, acceptor: Arc<Acceptor>, worker: Ar
         let (socket, _) = accept_socket(&listener).await;
         let (acceptor, worker) = (acceptor.clone(), worker.clone());
         tokio::spawn(async move {
-            let removed_nodes = Default::default();
-            let handshake = acceptor.accept_connection(socket, &removed_nodes);
+            let handshake = acceptor.accept_connection(socket);
             if let (Service::Exchange, stream, _) = timeout(HANDSHAKE_TIMEOUT, handshake).await?? {
                 worker.serve_exchange(stream);
             }

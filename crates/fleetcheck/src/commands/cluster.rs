@@ -1,23 +1,18 @@
 //! `fleetcheck cluster`.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use fleetcheck_cluster::NodeId;
-use fleetcheck_cluster::client::Client;
-use fleetcheck_cluster::config::{ClusterConfig, NodeConfig, Role};
 use fleetcheck_cluster::launcher::{LaunchOptions, LocalCluster};
-use fleetcheck_cluster::net::{Principal, has_shared_credential, issue_node_credentials};
+use fleetcheck_cluster::net::{Principal, has_shared_credential, replace_credential};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use super::backup::{BackupArguments, RestoreArguments, run_backup, run_restore};
-use super::cluster_arguments::ClientArguments;
-use super::cluster_shape::{
-    ShapeArguments, add_default_port, create_cluster, load_or_create_cluster,
-};
+use super::cluster_arguments::{ClientArguments, ClusterFileArgument};
+use super::cluster_shape::{ShapeArguments, create_cluster, load_or_create_cluster};
 use super::token::{TokenArguments, issue_token};
 use crate::arguments::{NodeResourceArguments, get_default_data_directory, load_config};
 use crate::console::{print_stderr, print_stdout, print_value};
@@ -44,10 +39,8 @@ pub enum ClusterCommand {
     Restore(RestoreArguments),
     /// Write a token, with which any number of workers can join from any address
     Token(TokenArguments),
-    /// Add nodes to a running cluster and to its file; then start them
-    Add(AddArguments),
-    /// Remove a node from a running cluster for good
-    Remove(RemoveArguments),
+    /// Issue a new credential for a node or for the clients
+    Credential(CredentialArguments),
 }
 
 #[derive(Args, Debug)]
@@ -65,7 +58,7 @@ pub struct InitArguments {
 #[derive(Args, Debug)]
 pub struct UpArguments {
     /// The cluster file [default: cluster.toml in the data directory, created if it is missing]
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["workers", "coordinators", "voters"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["workers", "coordinators"])]
     cluster: Option<PathBuf>,
     /// Directory for nodes.json and the nodes [default: the cluster file's, or else in the user's state directory]
     #[arg(long, value_name = "DIR")]
@@ -88,23 +81,20 @@ pub struct StatusArguments {
 }
 
 #[derive(Args, Debug)]
-pub struct AddArguments {
-    /// The addresses of the new nodes
-    #[arg(value_name = "HOST[:PORT]", required = true)]
-    hosts: Vec<String>,
-    /// Add coordinators instead of workers
-    #[arg(long)]
-    coordinator: bool,
+pub struct CredentialArguments {
+    /// The index of a node, or `client`
+    #[arg(value_name = "HOLDER", value_parser = parse_holder)]
+    holder: Principal,
     #[command(flatten)]
-    client: ClientArguments,
+    file: ClusterFileArgument,
 }
 
-#[derive(Args, Debug)]
-pub struct RemoveArguments {
-    /// The index of the node
-    node: NodeId,
-    #[command(flatten)]
-    client: ClientArguments,
+fn parse_holder(text: &str) -> Result<Principal, &'static str> {
+    match text.parse::<NodeId>() {
+        Ok(node) => Ok(Principal::SingleNode(node)),
+        Err(_) if text == "client" => Ok(Principal::Client),
+        Err(_) => Err("expected the index of a node, or `client`"),
+    }
 }
 
 pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
@@ -129,19 +119,7 @@ pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
             status.live.remove_ledger_tails();
             print_value(&status, arguments.json, format_cluster_status)?;
         }
-        ClusterCommand::Add(arguments) => add_nodes(arguments)?,
-        ClusterCommand::Remove(arguments) => {
-            let config = arguments.client.file.load_config()?;
-            let generation = (arguments.client.create_client()?).remove_node(arguments.node)?;
-            config.record_change(&generation, &[].into(), &[arguments.node].into())?;
-            print_stdout(&format!("removed node {}", arguments.node))?;
-            if has_shared_credential(config.get_directory()) {
-                print_stderr(
-                    "warning: the node still holds node.pem, which all nodes share and trust; \
-                     replace the credentials",
-                );
-            }
-        }
+        ClusterCommand::Credential(arguments) => issue_credential(arguments)?,
     }
     Ok(ExitStatus::Success)
 }
@@ -184,49 +162,21 @@ fn run_all_nodes(arguments: &UpArguments) -> Result<()> {
     Ok(())
 }
 
-/// Returns the nodes of `arguments` by id, and issues the credentials of those that `config` lacks.
-fn prepare_nodes(
-    mut config: ClusterConfig,
-    arguments: &AddArguments,
-) -> Result<BTreeMap<NodeId, NodeConfig>> {
-    let first_index = config.nodes.len();
-    let role = if arguments.coordinator {
-        Role::Coordinator
-    } else {
-        Role::Worker
-    };
-    let mut nodes = BTreeMap::new();
-    for address in arguments.hosts.iter().map(|host| add_default_port(host)) {
-        let node = NodeConfig { role, address };
-        // The file lists the node if the command is repeated.
-        let index = config.nodes[..first_index]
-            .iter()
-            .position(|listed| *listed == node);
-        nodes.insert(index.unwrap_or(config.nodes.len()) as NodeId, node.clone());
-        config.nodes.extend(index.is_none().then_some(node));
+fn issue_credential(arguments: &CredentialArguments) -> Result<()> {
+    let (config, holder) = (arguments.file.load_config()?, arguments.holder);
+    if let Principal::SingleNode(node) = holder {
+        (config
+            .get_node(node)
+            .with_context(|| format!("the cluster file has no node {node}")))
+        .map_err(mark_invalid)?;
     }
-    config.validate()?;
-    // A node that cannot get a credential must not become a voter.
-    let ids = first_index as NodeId..config.nodes.len() as NodeId;
-    issue_node_credentials(config.get_directory(), ids)?;
-    Ok(nodes)
-}
-
-fn add_nodes(arguments: &AddArguments) -> Result<()> {
-    let config = arguments.client.file.load_config()?;
-    let mut nodes = prepare_nodes(config.clone(), arguments).map_err(mark_invalid)?;
-    let mut client = Client::with_principal(&config, Principal::Operator).map_err(mark_invalid)?;
-    client.set_timeout(arguments.client.timeout.timeout);
-    // Any request adds the ids of removed nodes to the cluster file.
-    client.get_status()?;
-    let current = arguments.client.file.load_config()?;
-    if current.nodes != config.nodes {
-        nodes = prepare_nodes(current, arguments).map_err(mark_invalid)?;
-    }
-    let generation = client.add_nodes(nodes.clone())?;
-    config.record_change(&generation, &nodes, &[].into())?;
-    for (id, NodeConfig { role, address }) in nodes {
-        print_stdout(&format!("node {id} is the {role} at {address}"))?;
+    let directory = config.get_directory();
+    let previous = replace_credential(directory, holder).map_err(mark_invalid)?;
+    print_stdout(&format!("wrote {}", holder.get_path(directory).display()))?;
+    if let Some(fingerprint) = previous {
+        print_stdout(&format!(
+            "to revoke the previous credential, add \"{fingerprint}\" to revoked_credentials in every cluster file"
+        ))?;
     }
     Ok(())
 }

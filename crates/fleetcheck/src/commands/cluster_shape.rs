@@ -7,12 +7,12 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use clap::builder::RangedU64ValueParser;
 use fleetcheck_cluster::config::{
-    CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, Role, VoterPolicy, validate_address,
+    CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, Role, validate_address,
 };
 use fleetcheck_cluster::launcher::{DEFAULT_COORDINATOR_COUNT, list_roles};
 
 use crate::arguments::load_config;
-use crate::arguments::{MAX_LOCAL_WORKER_COUNT, create_count_parser, create_enum_parser};
+use crate::arguments::{MAX_LOCAL_WORKER_COUNT, create_count_parser};
 use crate::exit::{CommandError, mark_invalid};
 use crate::files::read_text_file;
 
@@ -29,13 +29,10 @@ pub struct ShapeArguments {
     /// The number of workers on loopback [default: 4]
     #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::new().range(..=MAX_LOCAL_WORKER_COUNT))]
     workers: Option<usize>,
-    /// The nodes that vote in the log; only `all` survives the loss of any third [default: all]
-    #[arg(long, value_parser = create_enum_parser::<VoterPolicy>(&["all", "coordinators"]))]
-    voters: Option<VoterPolicy>,
-    /// Give all nodes one credential, which stays valid on a removed machine
+    /// Give all nodes one credential, which cannot be revoked for one machine
     #[arg(long)]
     shared_credential: bool,
-    /// The default: each node has its own credential, which `cluster remove` revokes
+    /// The default: each node has its own credential
     #[arg(long, hide = true, conflicts_with = "shared_credential")]
     per_node_credentials: bool,
 }
@@ -49,9 +46,8 @@ pub fn load_or_create_cluster(directory: &Path, shape: &ShapeArguments) -> Resul
     let has_count = |role, expected: Option<usize>| {
         expected.is_none_or(|expected| config.count_nodes(role) == expected)
     };
-    let is_match = has_count(Role::Coordinator, shape.coordinators)
-        && has_count(Role::Worker, shape.workers)
-        && shape.voters.is_none_or(|voters| voters == config.voters);
+    let is_match =
+        has_count(Role::Coordinator, shape.coordinators) && has_count(Role::Worker, shape.workers);
     ensure!(
         is_match,
         CommandError::Invalid(format!(
@@ -78,9 +74,7 @@ pub fn create_cluster(
     let nodes = roles
         .zip(addresses)
         .map(|(role, address)| NodeConfig { role, address });
-    let voters = shape.voters.unwrap_or(VoterPolicy::All);
-    ClusterConfig::create(directory, nodes.collect(), voters, shape.shared_credential)
-        .map_err(mark_invalid)
+    ClusterConfig::create(directory, nodes.collect(), shape.shared_credential).map_err(mark_invalid)
 }
 
 fn read_hosts(path: &Path, coordinator_count: usize) -> Result<Vec<String>> {
@@ -111,7 +105,7 @@ fn read_hosts(path: &Path, coordinator_count: usize) -> Result<Vec<String>> {
     Ok(addresses)
 }
 
-pub fn add_default_port(host: &str) -> String {
+fn add_default_port(host: &str) -> String {
     if host.contains(':') && !host.ends_with(']') {
         host.to_owned()
     } else {

@@ -65,7 +65,8 @@ fn create_options(
     config: ClusterConfig,
     arguments: &NodeArguments,
 ) -> Result<NodeOptions> {
-    let node_id = find_node(&config, role, arguments)?;
+    let name = arguments.node.as_deref().expect("--node is required");
+    let node_id = find_node(&config, role, name)?;
     let address = &config.nodes[node_id as usize].address;
     let listener = match arguments.launcher_pid {
         Some(_) => std::io::stdin().as_fd().try_clone_to_owned()?.into(),
@@ -86,28 +87,17 @@ fn create_options(
     })
 }
 
-/// Returns the one node with `role` whose index, address or host is `--node`.
-fn find_node(config: &ClusterConfig, role: Role, arguments: &NodeArguments) -> Result<NodeId> {
-    let name = arguments.node.as_deref().expect("--node is required");
+/// Returns the one node with `role` whose index, address or host is `name`. Of several on a host, it is
+/// the one whose credential is here.
+fn find_node(config: &ClusterConfig, role: Role, name: &str) -> Result<NodeId> {
     let matches = config.iter_nodes().filter(|(id, node)| {
         node.role == role
             && (name.parse() == Ok(*id) || node.address == name || node.get_host() == Some(name))
     });
     let mut ids = Vec::from_iter(matches.map(|(id, _)| id));
     ensure!(!ids.is_empty(), "the cluster file has no {role} {name:?}");
-    // A node records added nodes in its cluster file, which must not prevent its own restart.
     if ids.len() > 1 {
-        let removed_nodes = config.read_removed_nodes()?;
-        ids.retain(|&id| config.has_credential(id) && !removed_nodes.contains(&id));
-    }
-    if let [first, second, ..] = ids[..] {
-        ids.retain(|&id| {
-            get_data_directory(config, id, arguments).is_ok_and(|path| config.owns_log(id, &path))
-        });
-        // Without a readable log, the name selects the node that it selected before the addition.
-        if ids.is_empty() && config.is_added_before(first, second)? {
-            return Ok(first);
-        }
+        ids.retain(|&id| config.has_credential(id));
     }
     match ids[..] {
         [id] => Ok(id),

@@ -105,15 +105,12 @@ pub fn format_live_run(status: &RunStatus) -> String {
 
 pub fn format_cluster_status(status: &ClusterStatus) -> String {
     let members = &status.members;
-    let count = |predicate: fn(&&MemberStatus) -> bool| members.iter().filter(predicate).count();
     let mut sections = vec![format!(
-        "node {} leads in term {}; {} of {} nodes and {} of {} voters are up",
+        "node {} leads in term {}; {} of {} nodes are up",
         status.leader.node_id,
         status.leader.term,
-        count(|member| member.is_up),
+        members.iter().filter(|member| member.is_up).count(),
         members.len(),
-        count(|member| member.is_up && member.is_voter),
-        count(|member| member.is_voter),
     )];
     sections.extend(members.iter().filter_map(|member| {
         Some(format!(
@@ -123,6 +120,19 @@ pub fn format_cluster_status(status: &ClusterStatus) -> String {
             status.build_id
         ))
     }));
+    for MemberStatus {
+        node_id,
+        unrestored_logs,
+        ..
+    } in members
+    {
+        sections.extend(unrestored_logs.iter().map(|path| {
+            format!(
+                "node {node_id} has a log of an earlier release whose runs the cluster may lack; run \
+                 `fleetcheck cluster restore {path}`, and then move that file away"
+            )
+        }));
+    }
     if !status.queue.is_empty() {
         sections.push(format_run_table(&status.queue));
     }
@@ -132,8 +142,7 @@ pub fn format_cluster_status(status: &ClusterStatus) -> String {
         let health = match (member.is_up, member.is_caught_up) {
             (false, _) => "down",
             (true, false) => "catching up",
-            (true, true) if member.is_voter => "voter",
-            (true, true) => "learner",
+            (true, true) => "voter",
         };
         let (id, role) = (member.node_id.to_string(), member.role.to_string());
         let mut row = vec![id, role, member.address.clone(), health.to_owned()];

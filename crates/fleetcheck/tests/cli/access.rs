@@ -4,19 +4,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fleetcheck_cluster::client::Client;
-use fleetcheck_cluster::config::{ClusterConfig, NodeConfig, Role};
+use fleetcheck_cluster::config::ClusterConfig;
 use fleetcheck_cluster::net::{BuildCheck, Network, Principal, Service, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::local_cluster::TestCluster;
+use crate::node_changes::{copy_cluster_files, replace_credential, revoke_credential};
 use crate::replicated_log::wait_for_voters;
 use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
 
 /// A valid frame of the log service: a poll of node 0 with a timeout of one second.
-const POLL_FRAME: [u8; 19] = [0, 0, 0, 15, 0, 0, 0, 0, 0, 5, 0, 1, 0, 0, 0, 0, 1, 0, 0];
+const POLL_FRAME: [u8; 15] = [0, 0, 0, 11, 0, 0, 5, 0, 1, 0, 0, 0, 1, 0, 0];
 
 fn load_network(sandbox: &Sandbox, principal: Principal) -> Network {
-    let mut network = Network::load(&sandbox.get_path("cluster"), principal).unwrap();
+    let config = ClusterConfig::load(&sandbox.get_path("cluster")).unwrap();
+    let mut network = config.create_network(principal).unwrap();
     network.builds = Arc::new(BuildCheck::new(env!("FLEETCHECK_BUILD_ID")));
     network
 }
@@ -98,76 +100,81 @@ async fn invalid_frames_close_only_their_connection() {
 }
 
 #[test]
-fn removing_a_node_revokes_its_own_credential() {
+fn a_revoked_credential_is_refused_and_its_replacement_is_accepted() {
     let sandbox = Sandbox::new(COUNTER);
-    let mut cluster = TestCluster::start(&sandbox, 1);
-    let added_node = cluster.add_node(Role::Worker, "cluster");
-    cluster.restart_node(added_node);
-    wait_for_voters(&mut cluster.create_client(), 5);
-    let config = ClusterConfig::load(&sandbox.get_path("cluster")).unwrap();
-    let is_accepted = |node| {
-        let mut client = Client::with_principal(&config, Principal::SingleNode(node)).unwrap();
-        client.set_timeout(Duration::from_secs(if node == 3 { 2 } else { 300 }));
-        client.get_status().is_ok()
+    let mut cluster = TestCluster::start(&sandbox, 2);
+    copy_cluster_files(&sandbox, "old");
+    let config = ClusterConfig::load(&sandbox.get_path("old")).unwrap();
+    let request_status = |principal, timeout_seconds| {
+        let mut client = Client::with_principal(&config, principal).unwrap();
+        client.set_timeout(Duration::from_secs(timeout_seconds));
+        client
+            .get_status()
+            .map(drop)
+            .map_err(|error| error.to_string())
     };
-    wait_until(|| is_accepted(3));
-    sandbox.run_command("cluster remove 3 --cluster cluster", 0);
-    assert!(!is_accepted(3) && is_accepted(4));
+    for (holder, principal) in [
+        ("3", Principal::SingleNode(3)),
+        ("client", Principal::Client),
+    ] {
+        request_status(principal, 300).unwrap();
+        revoke_credential(&sandbox, "cluster", &replace_credential(&sandbox, holder));
+        wait_until(|| request_status(principal, 2).is_err_and(|error| error.contains("revoked")));
+    }
+    request_status(Principal::SingleNode(4), 300).unwrap();
     assert_eq!(cluster.run_command("check model.m", 0)["states"], 4);
+
+    // The revocation needs no leader and no log.
+    (0..5).for_each(|node| cluster.kill_node(node));
+    std::fs::remove_file(cluster.get_log_path(0)).unwrap();
+    cluster.restart_node(0);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let is_accepted = |node| {
+        let network = config.create_network(Principal::SingleNode(node)).unwrap();
+        runtime
+            .block_on(network.connect(cluster.get_address(0), Service::Client))
+            .is_ok()
+    };
+    wait_until(|| is_accepted(4));
+    assert!(!is_accepted(3));
+    (1..5).for_each(|node| cluster.restart_node(node));
+    wait_for_voters(&mut cluster.create_client(), 5);
 }
 
 #[test]
-fn removing_a_node_closes_its_open_connections() {
+fn a_revocation_closes_the_open_connections() {
     let sandbox = Sandbox::new(COUNTER);
     let cluster = TestCluster::start(&sandbox, 2);
     wait_for_voters(&mut cluster.create_client(), 5);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let is_answered = |stream: &mut Stream| runtime.block_on(exchange_poll(stream)).is_ok();
-    let [mut removed_streams, mut kept_streams] = [3, 4].map(|node| {
+    let [mut revoked_streams, mut kept_streams] = [3, 4].map(|node| {
         let network = load_network(&sandbox, Principal::SingleNode(node));
         [0, 1, 2, 4].map(|target| {
             let connection = network.connect(&cluster.nodes[target].address, Service::Log);
             runtime.block_on(connection).unwrap()
         })
     });
-    assert!(removed_streams.iter_mut().all(is_answered));
-    sandbox.run_command("cluster remove 3 --cluster cluster", 0);
+    assert!(revoked_streams.iter_mut().all(is_answered));
+    revoke_credential(&sandbox, "cluster", "node-3");
     wait_until(|| {
         assert!(kept_streams.iter_mut().all(is_answered));
         // Every stream is used, so none is closed for being idle.
-        removed_streams.each_mut().map(is_answered) == [false; 4]
+        revoked_streams.each_mut().map(is_answered) == [false; 4]
     });
 }
 
 #[test]
-fn adding_a_node_needs_the_key_of_the_authority_or_a_shared_credential() {
-    let sandbox = Sandbox::new(COUNTER);
-    sandbox.run_command("cluster init other", 0);
-    std::fs::remove_file(sandbox.get_path("other/ca-key.pem")).unwrap();
-    let output = sandbox.run_command("cluster add 127.0.0.1:1 --cluster other", 2);
-    assert_contains(&output.stderr, "ca-key.pem");
-
-    sandbox.run_command("cluster init cluster --workers 1 --shared-credential", 0);
-    let mut cluster = TestCluster::start(&sandbox, 1);
-    let added_node = cluster.add_node(Role::Worker, "cluster");
-    cluster.restart_node(added_node);
-    wait_for_voters(&mut cluster.create_client(), 5);
-    let output = sandbox.run_command("cluster remove 3 --cluster cluster", 0);
-    assert_contains(&output.stderr, "node.pem");
-}
-
-#[test]
-fn the_leader_refuses_an_addition_with_the_client_credential() {
-    let sandbox = Sandbox::new(COUNTER);
-    let cluster = TestCluster::start(&sandbox, 1);
-    let node = NodeConfig {
-        role: Role::Worker,
-        address: cluster.get_address(0).replace(".1:", ".5:"),
-    };
-    let error = cluster
-        .create_client()
-        .add_nodes([(4, node)].into())
-        .unwrap_err();
-    assert_contains(&error.to_string(), "ca-key.pem");
-    assert_eq!(cluster.get_status().members.len(), 4);
+fn a_new_credential_needs_the_key_of_the_authority() {
+    let sandbox = Sandbox::new("");
+    sandbox.run_command("cluster init keyless", 0);
+    std::fs::remove_file(sandbox.get_path("keyless/ca-key.pem")).unwrap();
+    sandbox.run_command("cluster init shared --shared-credential", 0);
+    for directory in ["keyless", "shared"] {
+        let output = sandbox.run_command(
+            &format!("cluster credential client --cluster {directory}"),
+            2,
+        );
+        assert_contains(&output.stderr, "ca-key.pem");
+    }
 }

@@ -1,15 +1,13 @@
-//! Clients on slow or failing links, and across changes of the leader and the nodes.
+//! Clients on slow or failing links, and across changes of the leader and of addresses.
 
 use std::time::Duration;
 
-use fleetcheck_cluster::config::Role;
 use fleetcheck_cluster::log::Submission;
 use fleetcheck_job::{RunSpec, WalkOptions};
 
 use crate::delayed_requests::{start_cluster, start_relay};
 use crate::local_cluster::TestCluster;
 use crate::relay::Link;
-use crate::replicated_log::wait_for_voters;
 use crate::support::{COUNTER, LONG_RUNNING, Sandbox, wait_until};
 
 /// The first outage loses only the response to the submission, and the second all later responses.
@@ -53,18 +51,15 @@ fn a_response_that_is_still_arriving_outlasts_the_timeout() {
 }
 
 #[test]
-fn a_client_finds_the_nodes_that_were_added_since_it_started() {
+fn a_client_finds_the_nodes_that_have_moved_since_it_started() {
     let sandbox = Sandbox::new(COUNTER);
-    sandbox.run_command("cluster init cluster --coordinators 1 --workers 1", 0);
-    let mut cluster = TestCluster::start(&sandbox, 1);
+    let mut cluster = start_cluster(&sandbox);
     let mut client = cluster.create_client();
-    for old_node in [1, 0] {
-        let node = cluster.add_node(Role::Coordinator, "cluster");
-        cluster.restart_node(node);
-        wait_for_voters(&mut cluster.create_client(), 3);
-        sandbox.run_command(&format!("cluster remove {old_node} --cluster cluster"), 0);
-    }
-    assert!(client.get_status().unwrap().leader.node_id >= 2);
+    (0..2).for_each(|node| cluster.kill_node(node));
+    let text = sandbox.read_file("cluster/cluster.toml");
+    sandbox.write_file("cluster/cluster.toml", text.replace(".1:", ".9:"));
+    (0..2).for_each(|node| cluster.restart_node(node));
+    assert!(client.get_status().unwrap().leader.address.contains(".9:"));
 }
 
 #[test]

@@ -48,7 +48,7 @@ fn invalid_clusters_and_nodes_are_refused_with_their_cause() {
     sandbox.run_command("cluster init cluster --workers 2", 0);
     sandbox.write_file("twice.txt", "a\nb\nc\na");
     sandbox.write_file("few.txt", "a\nb\nc\nd");
-    sandbox.write_file("future.toml", "version = 3");
+    sandbox.write_file("future.toml", "version = 4");
     let cluster_file = sandbox.read_file("cluster/cluster.toml");
     let address = &cluster_file[cluster_file.find("127.").unwrap()..];
     let (host, _) = address.split_once(':').unwrap();
@@ -62,8 +62,8 @@ fn invalid_clusters_and_nodes_are_refused_with_their_cause() {
             "cluster up --data-dir cluster --workers 3",
             "a different cluster",
         ),
-        ("cluster add host:port --cluster cluster", "not HOST:PORT"),
-        ("cluster status --cluster future.toml", "version 3"),
+        ("cluster credential 5 --cluster cluster", "no node 5"),
+        ("cluster status --cluster future.toml", "version 4"),
         ("worker --cluster cluster --node 0", "no worker \"0\""),
         (
             &format!("worker --cluster cluster --node {host}"),
@@ -120,7 +120,7 @@ fn nodes_end_with_a_killed_launcher_and_the_cluster_restarts_with_its_results() 
     let foreign = format!("worker {CLUSTER} --node 3 --data-dir cluster/node-4");
     assert_contains(
         &sandbox.run_command(&foreign, 2).stderr,
-        "belongs to node 4",
+        "belongs to member 4",
     );
     std::fs::remove_file(sandbox.get_path("cluster/nodes.json")).unwrap();
     let cluster = TestCluster::start(&sandbox, 2);

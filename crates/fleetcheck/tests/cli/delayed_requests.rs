@@ -6,12 +6,9 @@ use crate::local_cluster::TestCluster;
 use crate::relay::{Relay, copy_client_files};
 use crate::support::{COUNTER, Sandbox};
 
-/// Node 0 is the only voter, so it always leads. Node 1 is the worker.
+/// Node 0 is the only coordinator, so it leads. Node 1 is the worker.
 pub fn start_cluster(sandbox: &Sandbox) -> TestCluster<'_> {
-    sandbox.run_command(
-        "cluster init cluster --coordinators 1 --workers 1 --voters coordinators",
-        0,
-    );
+    sandbox.run_command("cluster init cluster --coordinators 1 --workers 1", 0);
     TestCluster::start(sandbox, 1)
 }
 
@@ -59,13 +56,14 @@ fn a_delayed_submission_does_not_repeat_a_deleted_run() {
 #[test]
 fn a_delayed_cancellation_keeps_a_later_run() {
     let sandbox = Sandbox::new(COUNTER);
-    let mut cluster = start_cluster(&sandbox);
+    let cluster = start_cluster(&sandbox);
     let relay = start_relay(&sandbox, &cluster);
     sandbox.run_command("cancel 1 --cluster relayed", 2);
-    cluster.kill_node(1);
+    sandbox.set_breakpoint("exploring", 0);
     let run = cluster.submit_run("");
+    cluster.wait_for_hits(1);
     relay.repeat_requests();
-    cluster.restart_node(1);
+    sandbox.remove_breakpoint();
     cluster.wait_for_result(run, 0);
 }
 

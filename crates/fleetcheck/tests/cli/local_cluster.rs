@@ -32,8 +32,12 @@ pub struct TestCluster<'a> {
 impl<'a> TestCluster<'a> {
     /// Starts 3 coordinators and `worker_count` workers with one thread each.
     pub fn start(sandbox: &'a Sandbox, worker_count: usize) -> Self {
-        let arguments =
-            format!("cluster up --data-dir cluster --threads 1 --workers {worker_count}");
+        Self::start_with_options(sandbox, &format!("--workers {worker_count}"))
+    }
+
+    /// `options` are those of `cluster up`.
+    pub fn start_with_options(sandbox: &'a Sandbox, options: &str) -> Self {
+        let arguments = format!("cluster up --data-dir cluster --threads 1 {options}");
         let mut launcher = ChildGuard(
             sandbox
                 .create_command(&arguments)
@@ -149,28 +153,7 @@ impl<'a> TestCluster<'a> {
         wait_until(|| TcpStream::connect(&self.nodes[node].address).is_err());
     }
 
-    /// Runs `cluster add` with the cluster file in `directory`, and returns the id of the new node.
-    pub fn add_node(&mut self, role: Role, directory: &str) -> usize {
-        let node = self.nodes.len();
-        // The port of node 0 is in use only on its own host, whose last octet is 1.
-        let address = (self.nodes[0].address).replace(".1:", &format!(".{}:", node + 1));
-        let flag = if role == Role::Coordinator {
-            "--coordinator"
-        } else {
-            ""
-        };
-        let command = format!("cluster add {address} {flag} --cluster {directory}");
-        self.sandbox.run_command(&command, 0);
-        self.nodes.push(LaunchedNode {
-            role,
-            pid: 0,
-            data_dir: self.sandbox.get_path(&format!("cluster/node-{node}")),
-            address,
-        });
-        node
-    }
-
-    /// Starts a new process for a node that was killed or added.
+    /// Starts a new process for a node that was killed.
     pub fn restart_node(&mut self, node: usize) {
         self.restart_node_with_options(node, CLUSTER);
     }

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
+use fleetcheck_cluster::config::ClusterConfig;
 use fleetcheck_cluster::net::{Acceptor, Network, Principal, Service, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -50,7 +51,7 @@ async fn write_frame(stream: &mut Stream, frame: &[u8]) -> io::Result<()> {
 
 impl Shared {
     async fn relay_connection(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
-        let mut client = (self.acceptor.accept_connection(socket, &[].into()).await?).1;
+        let mut client = (self.acceptor.accept_connection(socket).await?).1;
         let mut node = self.network.connect(&self.target, Service::Client).await?;
         loop {
             let request = read_frame(&mut client).await?;
@@ -75,7 +76,10 @@ impl Relay {
     /// Listens on `address` with the credential of `node`, and relays to the node at `target`.
     pub fn start(sandbox: &Sandbox, address: &str, node: u64, target: &str) -> Self {
         let directory = sandbox.get_path("cluster");
-        let network = Network::load(&directory, Principal::Client).unwrap();
+        let network = ClusterConfig::load(&directory)
+            .unwrap()
+            .create_network(Principal::Client)
+            .unwrap();
         let shared = Arc::new(Shared {
             acceptor: Acceptor::load(&directory, Principal::SingleNode(node), network.clone())
                 .unwrap(),

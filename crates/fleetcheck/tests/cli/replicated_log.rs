@@ -64,10 +64,7 @@ pub fn assert_history(client: &mut Client, expected: &[Run]) {
 pub fn wait_for_voters(client: &mut Client, expected_count: usize) {
     wait_until(|| {
         let members = client.get_status().unwrap().members;
-        members.len() == expected_count
-            && members
-                .iter()
-                .all(|member| member.is_voter && member.is_current())
+        members.len() == expected_count && members.iter().all(|member| member.is_current())
     });
 }
 
@@ -154,24 +151,6 @@ fn results_survive_a_crash_of_every_node_after_which_no_coordinator_returns() {
     (3..9).for_each(|node| cluster.restart_node(node));
     assert_history(&mut client, &[run]);
     assert_eq!(save_run(&mut client).id, 2);
-}
-
-#[test]
-fn a_copy_of_one_log_restores_the_results() {
-    let sandbox = Sandbox::new(COUNTER);
-    let mut cluster = TestCluster::start(&sandbox, 1);
-    let mut client = cluster.create_client();
-    let run = save_run(&mut client);
-    // A member that counts as caught up may lack the last entries, but not those of an earlier run.
-    let later_run = save_run(&mut client);
-    wait_for_voters(&mut client, 4);
-    (0..4).for_each(|node| cluster.kill_node(node));
-    (0..3).for_each(|node| std::fs::remove_file(cluster.get_log_path(node)).unwrap());
-    cluster.restart_node(3);
-    wait_until(|| std::net::TcpStream::connect(&cluster.nodes[3].address).is_ok());
-    (0..3).for_each(|node| cluster.restart_node(node));
-    assert_eq!(wait_for_end(&mut client, run.get_handle()), run);
-    assert!(save_run(&mut client).id >= later_run.id);
 }
 
 #[test]
@@ -320,14 +299,22 @@ fn nodes_that_cannot_write_to_stderr_finish_a_run() {
     cluster.run_command("check model.m --deadline 2m", 0);
 }
 
-/// The worker is removed, so no missing session shows that the leader accepts no connection.
+/// The cluster has no worker, so no missing session shows that the leader accepts no connection.
 #[test]
 fn a_leader_that_clients_cannot_reach_hands_over() {
     let sandbox = Sandbox::new(COUNTER);
-    let mut cluster = TestCluster::start(&sandbox, 1);
-    let run = save_run(&mut cluster.create_client());
-    sandbox.run_command(&format!("cluster remove 3 {CLUSTER}"), 0);
-    wait_for_voters(&mut cluster.create_client(), 3);
+    sandbox.run_command("cluster init cluster --workers 1", 0);
+    let text = sandbox
+        .read_file("cluster/cluster.toml")
+        .replace("node_count = 4", "node_count = 3");
+    sandbox.write_file(
+        "cluster/cluster.toml",
+        &text[..text.rfind("[[nodes]]").unwrap()],
+    );
+    let mut cluster = TestCluster::start_with_options(&sandbox, "");
+    let mut client = cluster.create_client();
+    let handle = client.submit_run(&create_submission()).unwrap();
+    let run = client.cancel_run(handle).unwrap().run;
     (0..3).for_each(|node| cluster.kill_node(node));
     // Node 0 campaigns first, and listens on a host that the cluster file lacks.
     let address = cluster.get_address(0).replace(".1:", ".9:");

@@ -7,28 +7,32 @@ use redb::{TableDefinition, WriteTransaction};
 use tempfile::TempDir;
 
 use super::*;
-use crate::config::{ClusterConfig, NodeConfig, Role, VoterPolicy};
+use crate::config::{ClusterConfig, NodeConfig, Role};
 use crate::log::{Run, Submission};
-use crate::net::{Network, Principal};
+use crate::net::Principal;
 use crate::raft::LogMember;
-use crate::raft::types::{Entry, SnapshotMeta};
+use crate::raft::types::Entry;
 
 async fn load_follower() -> (TempDir, Arc<LogMember>) {
+    load_follower_with_peer("127.0.0.1:2").await
+}
+
+async fn load_follower_with_peer(peer_address: &str) -> (TempDir, Arc<LogMember>) {
     let directory = tempfile::tempdir().unwrap();
-    let node = NodeConfig {
+    let nodes = ["127.0.0.1:1", peer_address].map(|address| NodeConfig {
         role: Role::Coordinator,
-        address: "127.0.0.1:1".to_owned(),
-    };
-    let config =
-        ClusterConfig::create(directory.path(), vec![node], VoterPolicy::All, true).unwrap();
+        address: address.to_owned(),
+    });
+    let config = ClusterConfig::create(directory.path(), nodes.into(), true).unwrap();
     let store = Store::open(&directory.path().join("log.redb"), "test").unwrap();
-    let network = Network::load(directory.path(), Principal::Node).unwrap();
+    let network = config.create_network(Principal::Node).unwrap();
     let member = LogMember::load(
         0,
         config,
         crate::raft::Disk::start(store).unwrap(),
         Arc::new(network),
         Arc::default(),
+        None,
     )
     .await;
     (directory, member.unwrap())
@@ -51,11 +55,7 @@ fn create_append(terms: &[u64]) -> Request {
         entries: entries.collect(),
         leader_commit: None,
     };
-    let leader_address = String::new();
-    Request::Append {
-        request,
-        leader_address,
-    }
+    Request::Append(request)
 }
 
 fn create_admission(incarnation: u64, catch_up_index: u64) -> Option<Admission> {
@@ -67,7 +67,7 @@ fn create_admission(incarnation: u64, catch_up_index: u64) -> Option<Admission> 
 }
 
 async fn start_transfer(member: &LogMember) -> TransferId {
-    let admission = create_admission(member.replica.gate.incarnation, 0);
+    let admission = create_admission(member.replica.transport.gate.incarnation, 0);
     match member
         .service
         .answer_request(&Request::ListRuns, admission)
@@ -81,7 +81,7 @@ async fn start_transfer(member: &LogMember) -> TransferId {
 #[tokio::test]
 async fn a_node_stores_once_admitted_and_votes_once_caught_up() {
     let (_directory, member) = load_follower().await;
-    let incarnation = member.replica.gate.incarnation;
+    let incarnation = member.replica.transport.gate.incarnation;
     let vote = Request::Vote(VoteRequest::new(
         Vote::new(2.into(), 1),
         Some(create_log_id(1, 9)),
@@ -107,20 +107,33 @@ async fn a_node_stores_once_admitted_and_votes_once_caught_up() {
     let admission = create_admission(incarnation, 1);
     assert!(matches!(
         ask(&create_append(&[1]), admission).await,
-        Reply::Appended { log_id: _, .. }
+        Reply::Appended(..)
     ));
     assert!(matches!(ask(&vote, None).await, Reply::NotAdmitted(_)));
     assert!(matches!(
         ask(&create_append(&[1, 1]), None).await,
-        Reply::Appended { log_id: _, .. }
+        Reply::Appended(..)
     ));
     assert!(matches!(ask(&vote, None).await, Reply::Vote(reply) if reply.vote_granted));
 }
 
 #[tokio::test]
+async fn a_permit_holds_for_one_request() {
+    let (_directory, member) = load_follower().await;
+    let permit = Some(Admission {
+        incarnation: member.replica.transport.gate.incarnation,
+        catch_up_log_id: None,
+    });
+    let request = create_append(&[1]);
+    let ask = async |admission| member.service.answer_request(&request, admission).await;
+    assert!(matches!(ask(permit).await, Some(Reply::Appended(..))));
+    assert!(matches!(ask(None).await, Some(Reply::NotAdmitted(_))));
+}
+
+#[tokio::test]
 async fn a_snapshot_replaces_a_shorter_log_of_a_later_term() {
     let (_directory, member) = load_follower().await;
-    let admission = create_admission(member.replica.gate.incarnation, 0);
+    let admission = create_admission(member.replica.transport.gate.incarnation, 0);
     member
         .service
         .answer_request(&create_append(&[1, 5, 5]), admission)
@@ -164,7 +177,7 @@ async fn a_failed_write_of_the_runs_of_a_snapshot_stops_the_node() {
         .write(Durability::None, replace_table))
     .unwrap();
     let run = Run::new(1, Arc::new(Submission::new(RunSpec::new("model.m", ""))));
-    let admission = create_admission(member.replica.gate.incarnation, 0);
+    let admission = create_admission(member.replica.transport.gate.incarnation, 0);
     let request = Request::StoreRuns(vec![run], 0);
     *member.service.transfer.lock().await = Some(0);
     assert!(
@@ -180,8 +193,9 @@ async fn a_failed_write_of_the_runs_of_a_snapshot_stops_the_node() {
 
 #[tokio::test]
 async fn a_direct_call_for_another_node_is_not_forwarded() {
-    let (_directory, member) = load_follower().await;
     let alias = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (_directory, member) =
+        load_follower_with_peer(&alias.local_addr().unwrap().to_string()).await;
     alias.set_nonblocking(true).unwrap();
     let (client, server) = tokio::io::duplex(1024);
     tokio::spawn(member.service.clone().serve_connection(Box::new(server)));
@@ -189,10 +203,7 @@ async fn a_direct_call_for_another_node_is_not_forwarded() {
     let transport = &member.replica.transport;
     let frame = CallFrame {
         message: transport.create_message(Request::Campaign),
-        calls: vec![(
-            0,
-            transport.create_target(1, &alias.local_addr().unwrap().to_string()),
-        )],
+        calls: vec![(0, transport.create_target(1))],
         timeout: Duration::from_secs(1),
         may_relay: false,
     };
@@ -213,7 +224,7 @@ async fn a_direct_call_for_another_node_is_not_forwarded() {
 #[tokio::test]
 async fn only_the_last_transfer_stores_runs_and_installs_its_snapshot() {
     let (_directory, member) = load_follower().await;
-    let admission = create_admission(member.replica.gate.incarnation, 0);
+    let admission = create_admission(member.replica.transport.gate.incarnation, 0);
     let ask = async |request| member.service.answer_request(&request, admission).await;
     let store_run = async |model, transfer| {
         let run = Run::new(1, Arc::new(Submission::new(RunSpec::new("model.m", model))));

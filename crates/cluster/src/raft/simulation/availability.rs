@@ -5,25 +5,13 @@ use std::time::Duration;
 use fleetcheck_testkit::seeds::check_seeds;
 use openraft::async_runtime::WatchReceiver;
 
-use super::{World, count_voters, create_node, format_host};
+use super::{World, create_node, format_host};
 use crate::NodeId;
-use crate::config::{Role, VoterPolicy};
+use crate::config::Role;
 
-/// It is below the time after which a silent voter is demoted.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(40);
 
 impl World {
-    /// The first three nodes are coordinators.
-    pub fn with_nodes(node_count: NodeId, voters: VoterPolicy) -> Self {
-        let world = Self::new(0);
-        let mut config = world.get_config();
-        config.nodes.truncate(node_count.min(3) as usize);
-        (config.nodes).extend((3..node_count).map(|node| create_node(node, Role::Worker)));
-        config.voters = voters;
-        world.observations.borrow_mut().config = Some(config);
-        world
-    }
-
     pub fn find_leader(&self) -> NodeId {
         let members = &self.observations.borrow().members;
         let leader = members.iter().find(|(_, member)| member.is_leader());
@@ -58,7 +46,7 @@ impl World {
     }
 
     /// Stops `node`, so that connections to it time out.
-    fn crash_node(&mut self, node: NodeId) {
+    pub fn crash_node(&mut self, node: NodeId) {
         self.simulation.crash(format_host(node));
     }
 
@@ -68,13 +56,6 @@ impl World {
         for other in self.list_nodes().into_iter().filter(|&other| other != node) {
             self.partition_link(node, other);
         }
-    }
-
-    /// Has the next leader add workers until the cluster has `node_count` nodes.
-    pub fn request_addition(&mut self, node_count: usize) {
-        let ids = self.old_logs.len() as NodeId..node_count as NodeId;
-        let nodes = ids.map(|node| (node, create_node(node, Role::Worker)));
-        self.observations.borrow_mut().pending_nodes = nodes.collect();
     }
 }
 
@@ -99,15 +80,9 @@ fn a_candidate_that_cannot_win_does_not_prevent_an_election() {
 }
 
 fn check_partial_partition(stop_node: fn(&mut World, NodeId)) {
-    let statistics = check_seeds(4, |seed, statistics| {
-        let mut world = World::new(seed);
+    check_seeds(4, |seed, _| {
+        let mut world = World::with_seed(seed, 7);
         world.wait_for_recovery();
-        world.request_addition(7);
-        world.wait_for_recovery();
-        if count_voters(&world.get_config()) < 7 {
-            return;
-        }
-        statistics.count_case("partial partition");
         let leader = world.find_leader();
         let mut others = world.list_nodes();
         others.retain(|&node| node != leader);
@@ -122,7 +97,6 @@ fn check_partial_partition(stop_node: fn(&mut World, NodeId)) {
         world.observations.borrow_mut().are_clients_paused = false;
         world.wait_for_new_runs();
     });
-    statistics.assert_cases_occur(&["partial partition"]);
 }
 
 #[test]
@@ -132,7 +106,7 @@ fn random_link_failures_of_a_third_only_delay() {
         world.wait_for_recovery();
         let nodes = world.list_nodes();
         let victims = [world.find_leader(), *world.random.choice(&nodes).unwrap()];
-        for &victim in &victims[..count_voters(&world.get_config()) / 3] {
+        for &victim in &victims[..nodes.len() / 3] {
             for &node in nodes.iter().filter(|&&node| node != victim) {
                 if world.random.u8(..3) > 0 {
                     world.partition_link(victim, node);
@@ -149,31 +123,15 @@ fn random_link_failures_of_a_third_only_delay() {
 }
 
 #[test]
-fn an_addition_can_be_repeated_after_a_power_loss() {
-    check_seeds(6, |seed, _| {
-        let mut world = World::new(seed);
-        world.wait_for_recovery();
-        let node_count = 2 * world.old_logs.len();
-        world.request_addition(node_count);
-        // The first node stores the addition, which is not yet settled.
-        while (world.observations.borrow().members.values())
-            .all(|member| member.replica.get_membership().membership().nodes().count() < node_count)
-        {
-            world.advance_time(Duration::from_millis(10));
-        }
-        world.restart_all_nodes();
-        world.wait_for_recovery();
-    });
-}
-
-#[test]
 fn the_cluster_forms_if_its_first_candidate_fails_after_the_votes() {
-    let mut world = World::with_nodes(6, VoterPolicy::All);
+    let mut world = World::with_nodes(6);
+    world.observations.borrow_mut().has_bootstrap_file = false;
     world.start_new_nodes();
+    world.advance_time(Duration::from_millis(200));
+    world.observations.borrow_mut().has_bootstrap_file = true;
     let has_voted = |world: &World, node| {
         let members = &world.observations.borrow().members;
-        (members.get(&node))
-            .is_some_and(|member| member.replica.get_position().term.get_counter() > 0)
+        (members.get(&node)).is_some_and(|member| member.replica.get_term().get_counter() > 0)
     };
     while !has_voted(&world, 0) {
         world.advance_time(Duration::from_millis(10));
@@ -192,54 +150,40 @@ fn the_cluster_forms_if_its_first_candidate_fails_after_the_votes() {
 #[test]
 fn a_wiped_coordinator_does_not_prevent_the_recovery_of_the_others() {
     for stop_node in [World::crash_node, World::kill_node] {
-        let mut world = World::with_nodes(6, VoterPolicy::Coordinators);
+        let mut world = World::with_nodes(6);
         world.wait_for_recovery();
         world.restart_all_nodes();
         world.restart_node(0, None);
-        (3..6).for_each(|node| stop_node(&mut world, node));
+        stop_node(&mut world, 5);
         world.wait_for_new_runs();
     }
 }
 
 #[test]
-fn a_log_that_missed_an_addition_counts_towards_a_recovery() {
-    let mut world = World::with_nodes(6, VoterPolicy::All);
+fn a_lagging_log_counts_towards_a_recovery() {
+    let mut world = World::with_nodes(7);
     world.wait_for_recovery();
-    world.simulation.crash(format_host(5));
-    world.request_addition(7);
-    world.advance_time(Duration::from_secs(10));
-    world.start_new_nodes();
-    world.advance_time(Duration::from_secs(10));
+    world.crash_node(5);
+    world.advance_time(Duration::from_secs(20));
     world.restart_all_nodes();
-    (2..4).for_each(|node| world.simulation.crash(format_host(node)));
+    (2..4).for_each(|node| world.crash_node(node));
     world.wait_for_new_runs();
-    assert!(world.observations.borrow().replaced_nodes.is_empty());
 }
 
 #[test]
-fn a_follower_whose_disk_stalls_does_not_block_an_addition() {
-    let mut world = World::with_nodes(4, VoterPolicy::All);
+fn a_follower_whose_disk_stalls_does_not_block_the_replacement_of_another() {
+    let mut world = World::with_nodes(6);
     world.wait_for_recovery();
     world.observations.borrow_mut().stalled_node = Some(3);
-    world.request_addition(5);
+    world.restart_node(4, None);
     world.wait_for_new_runs();
-    assert_eq!(world.get_config().nodes.len(), 5);
+    world.wait_until(|world| world.get_member(4).replica.is_confirmed());
 }
 
 #[test]
-fn the_removal_of_the_leader_of_two_voters_survives_a_short_partition() {
-    let mut world = World::with_nodes(2, VoterPolicy::All);
+fn two_members_survive_a_short_partition() {
+    let mut world = World::with_nodes(2);
     world.wait_for_recovery();
-    let node = world.find_leader();
-    let leader = world.observations.borrow().members[&node].clone();
-    world.observations.borrow_mut().removed_node = Some(node);
-    while leader.membership.list_retired_nodes().is_empty() {
-        world.advance_time(Duration::from_millis(10));
-    }
-    // The partition keeps the membership in which the leader has no vote from being committed.
-    while leader.replica.get_position().is_voter {
-        world.advance_time(Duration::from_millis(10));
-    }
     world.partition_link(0, 1);
     world.advance_time(Duration::from_secs(6));
     world.simulation.repair(format_host(0), format_host(1));
@@ -248,15 +192,15 @@ fn the_removal_of_the_leader_of_two_voters_survives_a_short_partition() {
 
 #[test]
 fn an_entry_that_outlasts_every_timeout_on_slow_links_is_committed_in_one_term() {
-    let mut world = World::with_nodes(3, VoterPolicy::All);
+    let mut world = World::with_nodes(3);
     world.observations.borrow_mut().link_bytes_per_second = Some(20_000);
     world.wait_for_recovery();
     let leader = world.observations.borrow().members[&world.find_leader()].clone();
-    let expected_term = leader.replica.get_position().term;
+    let expected_term = leader.replica.get_term();
     world.observations.borrow_mut().next_model = " ".repeat(500_000);
     world.advance_time(Duration::from_secs(5));
     world.wait_for_recovery();
-    assert_eq!(leader.replica.get_position().term, expected_term);
+    assert_eq!(leader.replica.get_term(), expected_term);
     // The run is still queued, so it is part of the snapshot.
     while leader
         .replica
@@ -274,7 +218,7 @@ fn an_entry_that_outlasts_every_timeout_on_slow_links_is_committed_in_one_term()
 
 #[test]
 fn continuous_polls_postpone_an_election_for_a_bounded_time() {
-    let mut world = World::with_nodes(4, VoterPolicy::All);
+    let mut world = World::with_nodes(4);
     world.wait_for_recovery();
     world.observations.borrow_mut().has_continuous_polls = true;
     world.kill_node(world.find_leader());
@@ -284,20 +228,18 @@ fn continuous_polls_postpone_an_election_for_a_bounded_time() {
 /// The other coordinators keep the quorum of that leader, but it can start no run.
 #[test]
 fn a_leader_that_reaches_no_worker_hands_over_for_good() {
-    for (node_count, voters) in [(5, VoterPolicy::All), (7, VoterPolicy::Coordinators)] {
-        let mut world = World::with_nodes(node_count, voters);
-        world.wait_for_recovery();
-        let first_leader = world.find_leader();
-        (3..node_count).for_each(|worker| world.partition_link(first_leader, worker));
-        world.advance_time(FAILOVER_TIMEOUT);
-        assert_ne!(world.find_leader(), first_leader);
-        world.assert_stable_term();
-    }
+    let mut world = World::with_nodes(5);
+    world.wait_for_recovery();
+    let first_leader = world.find_leader();
+    (3..5).for_each(|worker| world.partition_link(first_leader, worker));
+    world.advance_time(FAILOVER_TIMEOUT);
+    assert_ne!(world.find_leader(), first_leader);
+    world.assert_stable_term();
 }
 
 #[test]
 fn a_worker_keeps_the_leadership_while_no_coordinator_reaches_the_other_workers() {
-    let mut world = World::with_nodes(9, VoterPolicy::All);
+    let mut world = World::with_nodes(9);
     world.wait_for_recovery();
     for coordinator in 0..3 {
         (5..9).for_each(|worker| world.partition_link(coordinator, worker));
@@ -309,7 +251,7 @@ fn a_worker_keeps_the_leadership_while_no_coordinator_reaches_the_other_workers(
 
 #[test]
 fn workers_that_are_down_cause_no_handover() {
-    let mut world = World::with_nodes(5, VoterPolicy::All);
+    let mut world = World::with_nodes(5);
     world.wait_for_recovery();
     world.crash_node(3);
     world.kill_node(4);
@@ -318,7 +260,7 @@ fn workers_that_are_down_cause_no_handover() {
 
 #[test]
 fn a_leader_that_accepts_no_connection_hands_over_for_good() {
-    let mut world = World::with_nodes(6, VoterPolicy::All);
+    let mut world = World::with_nodes(6);
     world.wait_for_recovery();
     let first_leader = world.find_leader();
     world.observations.borrow_mut().unreachable_node = Some(first_leader);
@@ -329,34 +271,29 @@ fn a_leader_that_accepts_no_connection_hands_over_for_good() {
 
 #[test]
 fn a_node_that_crashes_with_a_full_disk_does_not_count_as_short_of_space() {
-    let mut world = World::with_nodes(3, VoterPolicy::All);
+    let mut world = World::with_nodes(3);
     world.wait_for_recovery();
     let leader = world.observations.borrow().members[&world.find_leader()].clone();
     let follower = (leader.replica.node_id + 1) % 3;
     world.crash_node(follower);
     world.advance_time(Duration::from_millis(200));
-    (leader.replica.transport.low_disk_nodes.lock()).insert(follower);
+    (leader
+        .replica
+        .transport
+        .reports
+        .lock()
+        .entry(follower)
+        .or_default())
+    .is_disk_low = true;
     assert_eq!(leader.find_disk_shortage(), Some(vec![follower]));
     world.advance_time(Duration::from_secs(10));
     assert_eq!(leader.find_disk_shortage(), None);
 }
 
-/// A single removed node exits 20 s after the first refusal.
-#[test]
-fn removed_nodes_that_answer_each_other_exit_within_25_seconds() {
-    let mut world = World::with_nodes(5, VoterPolicy::All);
-    world.wait_for_recovery();
-    (0..3).for_each(|node| world.kill_node(node));
-    world.observations.borrow_mut().refused_nodes = [3, 4].into();
-    (3..5).for_each(|node| world.restart_node(node, world.copy_log(node)));
-    world.advance_time(Duration::from_secs(25));
-    assert_eq!(world.observations.borrow().refused_nodes, [].into());
-}
-
 /// Its heartbeats arrive, so it keeps its quorum and its sessions.
 #[test]
 fn a_leader_whose_large_messages_to_the_workers_are_lost_hands_over() {
-    let mut world = World::with_nodes(6, VoterPolicy::All);
+    let mut world = World::with_nodes(6);
     let addresses = (3..6).map(|node| create_node(node, Role::Worker).address);
     world.observations.borrow_mut().low_mtu_addresses = [(0, addresses.collect())].into();
     world.start_new_nodes();
@@ -374,7 +311,7 @@ fn a_leader_whose_large_messages_to_the_workers_are_lost_hands_over() {
 fn clients_that_cannot_reach_the_leader_cause_one_handover() {
     // Two clients reach one coordinator each, or one client reaches only a worker.
     for (reported_nodes, expected_leader) in [(vec![0, 1], 1), (vec![3], 3)] {
-        let mut world = World::with_nodes(4, VoterPolicy::All);
+        let mut world = World::with_nodes(4);
         world.wait_for_recovery();
         world.observations.borrow_mut().reported_nodes = reported_nodes;
         world.advance_time(Duration::from_secs(7));

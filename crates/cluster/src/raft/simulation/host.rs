@@ -1,7 +1,7 @@
 //! One member on a simulated network, clock and disk queue, and the client that runs beside it.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::rc::Rc;
@@ -14,11 +14,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 use turmoil::net::{TcpListener, TcpStream};
 
-use crate::config::{ClusterConfig, NodeConfig};
+use crate::config::ClusterConfig;
 use crate::log::{Command, Submission};
-use crate::net::{BuildCheck, Stream};
+use crate::net::Stream;
 use crate::raft::link::Connector;
-use crate::raft::{Disk, LogMember, OutdatedLog};
+use crate::raft::{Disk, LogMember};
 use crate::store::Store;
 use crate::{NodeId, RunId};
 
@@ -97,14 +97,10 @@ pub struct Observations {
     /// The key of each run that a leader acknowledged.
     pub acknowledged: BTreeMap<RunId, String>,
     pub submission_count: usize,
-    /// The nodes that the next leader is to add.
-    pub pending_nodes: BTreeMap<NodeId, NodeConfig>,
-    /// The cluster file of the operator.
-    pub config: Option<ClusterConfig>,
-    /// The nodes that have stopped in order to replace their log.
-    pub outdated_nodes: Vec<NodeId>,
-    /// Every node that has ever done so.
-    pub replaced_nodes: Vec<NodeId>,
+    /// The clients request a bootstrap, until one has seen a leader.
+    pub has_bootstrap_file: bool,
+    /// The nodes that have stopped because of a fork. If it is `None`, that fails the test.
+    pub forked_nodes: Option<Vec<NodeId>>,
     /// The node whose disk completes no task.
     pub stalled_node: Option<NodeId>,
     /// The time that each disk task of a node takes.
@@ -114,12 +110,8 @@ pub struct Observations {
     pub has_continuous_polls: bool,
     /// The node that closes every connection that it accepts, so that it can only connect outwards.
     pub unreachable_node: Option<NodeId>,
-    /// The running nodes that one peer refuses as removed when they start.
-    pub refused_nodes: BTreeSet<NodeId>,
     /// Clients tell these nodes that they cannot reach the leader, whichever node that is.
     pub reported_nodes: Vec<NodeId>,
-    /// The node that the leaders are to remove.
-    pub removed_node: Option<NodeId>,
     /// The limit on what the caller of each connection sends.
     pub link_bytes_per_second: Option<usize>,
     /// The addresses to which each node can send only small messages.
@@ -132,10 +124,11 @@ pub struct Observations {
 
 pub async fn run_host(
     node: NodeId,
-    directory: PathBuf,
+    log_path: PathBuf,
+    config: ClusterConfig,
     observations: Rc<RefCell<Observations>>,
 ) -> turmoil::Result {
-    let (disk, mut tasks) = Disk::new(Store::open(&directory.join("log.redb"), "test")?);
+    let (disk, mut tasks) = Disk::new(Store::open(&log_path, "test")?);
     let (store, faults) = (disk.store.clone(), observations.clone());
     tokio::task::spawn_local(async move {
         while let Some(task) = tasks.recv().await {
@@ -152,17 +145,12 @@ pub async fn run_host(
             task(&store);
         }
     });
-    let config = ClusterConfig::load(&directory)?;
     let network = Arc::new(SimulatedNetwork {
         link_bytes_per_second: observations.borrow().link_bytes_per_second,
         low_mtu_addresses: (observations.borrow().low_mtu_addresses.get(&node).cloned())
             .unwrap_or_default(),
     });
-    let builds = Arc::<BuildCheck>::default();
-    if observations.borrow().refused_nodes.contains(&node) {
-        builds.record_refusal("peer");
-    }
-    let member = LogMember::load(node, config, disk, network, builds).await?;
+    let member = LogMember::load(node, config, disk, network, Arc::default(), None).await?;
     (observations.borrow_mut().members).insert(node, member.clone());
     let (listener, server) = (
         TcpListener::bind(("0.0.0.0", PORT)).await?,
@@ -181,19 +169,10 @@ pub async fn run_host(
         error = member.run() => error,
         error = run_client(&member, &observations) => error,
     };
-    if observations.borrow().removed_node == Some(node) {
-        return Ok(());
+    match &mut observations.borrow_mut().forked_nodes {
+        Some(nodes) if error.to_string().contains("cluster restore") => nodes.push(node),
+        _ => return Err(format!("node {node}: {error:#}").into()),
     }
-    if error.to_string().contains("was removed")
-        && observations.borrow_mut().refused_nodes.remove(&node)
-    {
-        return Ok(());
-    }
-    if !error.is::<OutdatedLog>() {
-        return Err(format!("node {node}: {error:#}").into());
-    }
-    observations.borrow_mut().outdated_nodes.push(node);
-    observations.borrow_mut().replaced_nodes.push(node);
     Ok(())
 }
 
@@ -204,10 +183,14 @@ async fn run_client(
 ) -> anyhow::Error {
     loop {
         sleep(Duration::from_millis(fastrand::u64(..400))).await;
+        observations.borrow_mut().has_bootstrap_file &= !member.is_leader();
+        if observations.borrow().has_bootstrap_file {
+            member.request_bootstrap();
+        }
         if observations.borrow().has_continuous_polls {
             member.replica.leadership.record_poll();
         }
-        if let Some(leader) = member.replica.get_position().leader
+        if let Some(leader) = member.replica.create_poll_response().leader
             && (observations.borrow().reported_nodes).contains(&member.replica.node_id)
         {
             member.request_leadership(&leader.address);
@@ -233,31 +216,13 @@ async fn use_leader(
     member: &LogMember,
     observations: &RefCell<Observations>,
 ) -> anyhow::Result<()> {
-    let nodes = observations.borrow().pending_nodes.clone();
-    if !nodes.is_empty()
-        && let Ok(generation) = member.membership.add_nodes(nodes.clone()).await
-    {
-        let observations = &mut *observations.borrow_mut();
-        let config = observations.config.as_mut().expect("the test sets it");
-        config.generation.advance_to(&generation);
-        config
-            .nodes
-            .extend(std::mem::take(&mut observations.pending_nodes).into_values());
-    }
-    let removed_node = observations.borrow().removed_node;
-    if let Some(node) = removed_node {
-        _ = member.membership.remove_node(node).await;
-    }
     let model = std::mem::take(&mut observations.borrow_mut().next_model);
     let acknowledged = observations.borrow().acknowledged.clone();
     let mut submission = Submission::new(RunSpec::new("model.m", model));
     observations.borrow_mut().submission_count += 1;
     let key = observations.borrow().submission_count.to_string();
     submission.key.clone_from(&key);
-    let mut command = Command::create_submit(submission);
-    if let Command::Submit { term, .. } = &mut command {
-        *term = member.get_unique_term();
-    }
+    let command = Command::create_submit(submission);
     if let Ok(run) = member.propose_command(command).await {
         let previous = observations.borrow_mut().acknowledged.insert(run, key);
         let last_run = acknowledged.keys().next_back();

@@ -1,14 +1,14 @@
-//! The log's elections, admission and generations under seeded faults, on simulated time.
+//! The log's elections and admission under seeded faults, on simulated time.
 //!
 //! `FLEETCHECK_FIRST_SEED` and `FLEETCHECK_SEED_COUNT` select the seeds. A seed fixes the faults, but not
 //! the order in which tokio wakes the receivers of a watch channel.
 
 mod availability;
 mod host;
-mod interrupted_additions;
-mod restores;
+mod large_entries;
+mod lost_disks;
+mod recovery;
 mod slow_disks;
-mod stale_leaders;
 mod stale_reads;
 
 use std::cell::RefCell;
@@ -23,9 +23,9 @@ use fleetcheck_testkit::seeds::{Statistics, check_seeds};
 use tempfile::TempDir;
 
 use self::host::{Observations, PORT, run_host};
-use crate::config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, Role, VoterPolicy};
-use crate::raft::{LogMember, rename_outdated_log};
-use crate::{Generation, NodeId};
+use crate::NodeId;
+use crate::config::{ClusterConfig, NodeConfig, Role};
+use crate::raft::LogMember;
 
 /// Without faults, every member must be current within this time.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -34,6 +34,7 @@ struct World {
     simulation: turmoil::Sim<'static>,
     observations: Rc<RefCell<Observations>>,
     random: Rng,
+    config: ClusterConfig,
     /// Earlier copies of each node's log.
     old_logs: Vec<Vec<Vec<u8>>>,
     directory: TempDir,
@@ -48,17 +49,19 @@ fn create_node(node: NodeId, role: Role) -> NodeConfig {
     NodeConfig { role, address }
 }
 
-fn count_voters(config: &ClusterConfig) -> usize {
-    let nodes = config.nodes.iter();
-    nodes
-        .filter(|node| config.voters.includes(node.role))
-        .count()
-}
-
 impl World {
+    /// Has 3 to 7 members.
     fn new(seed: u64) -> Self {
+        Self::with_seed(seed, Rng::with_seed(seed).u64(3..=7))
+    }
+
+    fn with_nodes(node_count: NodeId) -> Self {
+        Self::with_seed(0, node_count)
+    }
+
+    /// The first three nodes are coordinators.
+    fn with_seed(seed: u64, node_count: NodeId) -> Self {
         fastrand::seed(seed);
-        let mut random = Rng::with_seed(seed);
         let simulation = turmoil::Builder::new()
             .rng_seed(seed)
             .simulation_duration(Duration::MAX)
@@ -74,34 +77,34 @@ impl World {
             }
         };
         let config = ClusterConfig {
-            version: 1,
             cluster_id: String::new(),
-            voters: [
-                VoterPolicy::All,
-                VoterPolicy::All,
-                VoterPolicy::Coordinators,
-            ][random.usize(..3)],
-            generation: Generation::default(),
-            nodes: (0..random.u64(3..=6))
+            nodes: (0..node_count)
                 .map(|node| create_node(node, get_role(node)))
                 .collect(),
+            revoked_credentials: Default::default(),
+            legacy: None,
             path: PathBuf::new(),
         };
         let observations = Observations {
-            config: Some(config),
+            has_bootstrap_file: true,
             ..Observations::default()
         };
         Self {
             simulation,
             observations: Rc::new(observations.into()),
-            random,
+            random: Rng::with_seed(seed),
+            config,
             old_logs: Vec::new(),
             directory: TempDir::new().unwrap(),
         }
     }
 
-    fn get_config(&self) -> ClusterConfig {
-        self.observations.borrow().config.clone().unwrap()
+    fn get_member(&self, node: NodeId) -> Arc<LogMember> {
+        self.observations.borrow().members[&node].clone()
+    }
+
+    fn count_runs(&self) -> usize {
+        self.observations.borrow().acknowledged.len()
     }
 
     fn get_log_path(&self, node: NodeId) -> PathBuf {
@@ -112,19 +115,12 @@ impl World {
         (0..self.old_logs.len() as NodeId).collect()
     }
 
-    /// Starts the nodes of the operator's cluster file that have no host yet.
+    /// Starts the nodes that have no host yet.
     fn start_new_nodes(&mut self) {
-        let config = self.get_config();
-        for node in self.old_logs.len() as NodeId..config.nodes.len() as NodeId {
-            let directory = self.get_log_path(node).with_file_name("");
-            fs::create_dir(&directory).unwrap();
-            fs::write(
-                directory.join(CLUSTER_FILE_NAME),
-                toml::to_string(&config).unwrap(),
-            )
-            .unwrap();
+        for node in self.old_logs.len() as NodeId..self.config.nodes.len() as NodeId {
+            let (path, config) = (self.get_log_path(node), self.config.clone());
             let observations = self.observations.clone();
-            let run = move || run_host(node, directory.clone(), observations.clone());
+            let run = move || run_host(node, path.clone(), config.clone(), observations.clone());
             self.simulation.host(format_host(node), run);
             self.old_logs.push(Vec::new());
         }
@@ -164,16 +160,38 @@ impl World {
         fs::read(self.get_log_path(node)).ok()
     }
 
+    fn copy_logs(&self) -> Vec<Option<Vec<u8>>> {
+        Vec::from_iter(self.list_nodes().iter().map(|&node| self.copy_log(node)))
+    }
+
     fn advance_time(&mut self, duration: Duration) {
         let end = self.simulation.elapsed() + duration;
         while self.simulation.elapsed() < end {
             self.simulation.step().unwrap();
-            let outdated_nodes = std::mem::take(&mut self.observations.borrow_mut().outdated_nodes);
-            for node in outdated_nodes {
-                rename_outdated_log(&self.get_log_path(node)).unwrap();
-                self.restart_node(node, None);
-            }
         }
+    }
+
+    #[track_caller]
+    fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) {
+        let deadline = self.simulation.elapsed() + RECOVERY_TIMEOUT;
+        while !condition(self) {
+            assert!(
+                self.simulation.elapsed() < deadline,
+                "the condition never held"
+            );
+            self.simulation.step().unwrap();
+        }
+    }
+
+    /// Stops the clients, and waits until every node holds all entries.
+    fn pause_clients(&mut self) {
+        self.observations.borrow_mut().are_clients_paused = true;
+        self.advance_time(Duration::from_secs(3));
+    }
+
+    fn resume_clients(&mut self) {
+        self.observations.borrow_mut().are_clients_paused = false;
+        self.wait_for_recovery();
     }
 
     /// Waits until a new run is acknowledged, and every member is current and holds all runs.
@@ -181,25 +199,19 @@ impl World {
         let deadline = self.simulation.elapsed() + RECOVERY_TIMEOUT;
         let run_count = self.observations.borrow().acknowledged.len();
         let is_recovered = |observations: &Observations, config: &ClusterConfig| {
-            let leader = observations
-                .members
-                .values()
-                .find(|member| member.is_leader());
             let last_run = observations.acknowledged.keys().next_back().copied();
-            let voter_count = count_voters(config);
             observations.acknowledged.len() > run_count
-                && observations.pending_nodes.is_empty()
                 && observations.members.len() == config.nodes.len()
-                && leader.is_some_and(|leader| {
-                    leader.replica.get_membership().voter_ids().count() == voter_count
-                })
+                && observations
+                    .members
+                    .values()
+                    .any(|member| member.is_leader())
                 && observations.members.values().all(|member| {
                     member.replica.is_confirmed()
-                        && member.get_generations().settled == config.generation
                         && Some(member.watch_state().borrow().last_run_id) >= last_run
                 })
         };
-        while !is_recovered(&self.observations.borrow(), &self.get_config()) {
+        while !is_recovered(&self.observations.borrow(), &self.config) {
             assert!(
                 self.simulation.elapsed() < deadline,
                 "the log did not recover"
@@ -245,9 +257,8 @@ impl World {
 
     /// Restarts as many nodes on old or empty disks as the log must survive, during a partition.
     fn run_episode(&mut self, statistics: &Statistics) {
-        let (nodes, config) = (self.list_nodes(), self.get_config());
-        let voter_count = count_voters(&config);
-        let limit = (nodes.len() / 3).min((voter_count - 1) / 2);
+        let nodes = self.list_nodes();
+        let limit = nodes.len() / 3;
         // The coordinators are the likeliest leaders, and have the oldest copies.
         let candidates = if self.random.bool() {
             &nodes[..3]
@@ -292,14 +303,6 @@ impl World {
                 let log = world.copy_log(node);
                 world.old_logs[node as usize].extend(log);
             }
-            let node_count = world.old_logs.len() as NodeId;
-            if node_count < 6 && world.random.bool() {
-                let ids = node_count..world.random.u64(node_count + 1..=7);
-                let nodes = ids.map(|node| (node, create_node(node, Role::Worker)));
-                world.observations.borrow_mut().pending_nodes = nodes.collect();
-                statistics.count_case("addition");
-                world.wait_for_recovery();
-            }
             world.run_episode(statistics);
             world.wait_for_recovery();
         }
@@ -312,5 +315,5 @@ fn no_acknowledged_run_is_lost_and_the_log_recovers() {
     let statistics = check_seeds(8, |seed, statistics| {
         drop(World::run_seed(seed, statistics))
     });
-    statistics.assert_cases_occur(&["addition", "power loss", "old disks", "empty disks"]);
+    statistics.assert_cases_occur(&["power loss", "old disks", "empty disks"]);
 }

@@ -10,7 +10,6 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::World;
-use crate::config::VoterPolicy;
 use crate::log::{Command, Submission};
 use crate::raft::LogMember;
 
@@ -21,7 +20,7 @@ async fn submit_run(leader: &LogMember) -> bool {
 
 #[test]
 fn a_burst_of_submissions_shares_its_writes_and_keeps_the_leader() {
-    let mut world = World::with_nodes(3, VoterPolicy::All);
+    let mut world = World::with_nodes(3);
     world.wait_for_recovery();
     let delays = (0..3).map(|node| (node, Duration::from_millis(200)));
     world.observations.borrow_mut().disk_delays = delays.collect();
@@ -36,21 +35,8 @@ fn a_burst_of_submissions_shares_its_writes_and_keeps_the_leader() {
 }
 
 #[test]
-fn the_leader_waits_for_the_copies_of_slow_workers() {
-    let mut world = World::with_nodes(9, VoterPolicy::Coordinators);
-    world.wait_for_recovery();
-    let delays = (3..9).map(|node| (node, Duration::from_millis(1500)));
-    world.observations.borrow_mut().disk_delays = delays.collect();
-    let result = world.run_on_leader(async |leader: Arc<LogMember>| {
-        assert!(submit_run(&leader).await);
-        leader.wait_for_copies().await
-    });
-    assert_eq!(result, Ok(()));
-}
-
-#[test]
 fn a_leader_whose_disk_is_much_slower_than_those_of_its_followers_is_replaced() {
-    let mut world = World::with_nodes(6, VoterPolicy::All);
+    let mut world = World::with_nodes(6);
     world.wait_for_recovery();
     let leader = world.find_leader();
     world.observations.borrow_mut().disk_delays = [(leader, Duration::from_secs(3))].into();
@@ -61,7 +47,7 @@ fn a_leader_whose_disk_is_much_slower_than_those_of_its_followers_is_replaced() 
 
 #[test]
 fn a_node_that_is_wiped_between_two_chunks_of_a_snapshot_gets_every_run() {
-    let mut world = World::with_nodes(5, VoterPolicy::All);
+    let mut world = World::with_nodes(5);
     world.wait_for_recovery();
     for _ in 0..3 {
         world.observations.borrow_mut().next_model = " ".repeat(1 << 20);
@@ -107,7 +93,7 @@ fn a_node_that_is_wiped_between_two_chunks_of_a_snapshot_gets_every_run() {
 
 #[test]
 fn a_snapshot_that_outlasts_several_deletions_catches_a_node_up() {
-    let mut world = World::with_nodes(3, VoterPolicy::All);
+    let mut world = World::with_nodes(3);
     world.observations.borrow_mut().link_bytes_per_second = Some(20_000);
     world.wait_for_recovery();
     // The client times out before it cancels this run, so every snapshot holds it.

@@ -10,7 +10,6 @@ use tokio::time::{sleep, timeout};
 use super::host::Observations;
 use super::{World, format_host};
 use crate::api::{MAX_RESPONSE_BYTES, Request, Response};
-use crate::config::VoterPolicy;
 use crate::log::{Command, RunHandle, Submission};
 use crate::net::split_into_frames;
 use crate::raft::LogMember;
@@ -41,7 +40,7 @@ async fn wait_for_delayed_end(leader: Arc<LogMember>, faults: &RefCell<Observati
         member: leader,
     };
     let (client, connection) = tokio::io::duplex(1024);
-    tokio::spawn(async move { server.serve_connection(Box::new(connection), false).await });
+    tokio::spawn(async move { server.serve_connection(Box::new(connection)).await });
     let (mut reader, mut writer) = split_into_frames(Box::new(client), MAX_RESPONSE_BYTES);
     let request = Request::GetRun {
         run: RunHandle::new(run, &submission),
@@ -55,7 +54,7 @@ async fn wait_for_delayed_end(leader: Arc<LogMember>, faults: &RefCell<Observati
 
 #[test]
 fn an_isolated_leader_does_not_return_a_run_whose_end_it_applies_late() {
-    let mut world = World::with_nodes(3, VoterPolicy::All);
+    let mut world = World::with_nodes(3);
     world.wait_for_recovery();
     let faults = world.observations.clone();
     let response =

@@ -1,0 +1,163 @@
+//! Describes the log that an earlier release has left in a member's data directory. Nothing writes to it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use openraft::LogIdOptionExt;
+use redb::{Durability, ReadableTable};
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+
+use super::history::{History, LogSummary};
+use super::term::LogId;
+use crate::NodeId;
+use crate::store::{ENTRIES, ForeignLog, LogCopy, Store, decode_row, write_record};
+
+/// Holds the [`Description`] in the current log, so that only the first start reads the legacy log.
+const DESCRIPTION_RECORD: &str = "legacy_log";
+/// An earlier release kept such a file until it had imported `log.outdated-SUFFIX.redb`.
+const IMPORT_MARKER_PREFIX: &str = "import-pending-";
+
+#[derive(Default, Serialize, Deserialize)]
+struct Description {
+    summary: LogSummary,
+    /// The generation and the nodes of the last membership.
+    generation: Vec<u64>,
+    nodes: BTreeSet<NodeId>,
+}
+
+pub struct LegacyLog {
+    pub path: PathBuf,
+    description: Description,
+    /// Logs that the earlier release had renamed, and not imported yet.
+    pending_imports: Vec<PathBuf>,
+}
+
+impl LegacyLog {
+    /// Returns `None` unless `path` holds a log with entries. It must belong to `owner`.
+    pub fn load(path: &Path, owner: &str, store: &Store) -> Result<Option<Self>> {
+        if !path.try_exists()? {
+            return Ok(None);
+        }
+        let description = match store.read_record(DESCRIPTION_RECORD)? {
+            Some(description) => description,
+            None => {
+                let copy = LogCopy::open(path, &path.with_file_name("."))?;
+                let message = format!(
+                    "{} belongs to {}, not to {owner}",
+                    path.display(),
+                    copy.owner
+                );
+                ensure!(copy.owner == owner, ForeignLog(message));
+                let description = describe_log(copy.get_store())?;
+                store.write(Durability::Immediate, |transaction| {
+                    write_record(transaction, DESCRIPTION_RECORD, &description)
+                })?;
+                description
+            }
+        };
+        let mut pending_imports = Vec::new();
+        for entry in path.with_file_name(".").read_dir()? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            let create_path = |suffix| path.with_extension(format!("outdated-{suffix}.redb"));
+            pending_imports.extend(name.strip_prefix(IMPORT_MARKER_PREFIX).map(create_path));
+        }
+        Ok(Some(Self {
+            path: path.to_owned(),
+            description,
+            pending_imports,
+        }))
+    }
+
+    /// Returns `None` if the log has no entry.
+    pub fn get_summary(&self) -> Option<&LogSummary> {
+        Some(&self.description.summary).filter(|log| log.history.get_last_log_id().is_some())
+    }
+
+    /// Returns the members of `generation`, if the log ends in it. A cluster file of version 1 does not
+    /// say which of its nodes were removed.
+    pub fn find_members(&self, generation: &[u64]) -> Option<&BTreeSet<NodeId>> {
+        let Description { nodes, .. } = &self.description;
+        (!generation.is_empty() && self.description.generation == generation).then_some(nodes)
+    }
+
+    /// Returns the files that may hold runs which the log with the history `migrated` lacks.
+    pub fn list_unrestored_logs(&self, migrated: &History) -> Vec<String> {
+        let has_forked = !self.description.summary.is_committed_in(migrated);
+        let paths = (has_forked.then_some(&self.path).into_iter()).chain(&self.pending_imports);
+        let paths = paths.filter(|path| path.exists());
+        paths.map(|path| path.display().to_string()).collect()
+    }
+}
+
+fn describe_log(store: &Store) -> Result<Description> {
+    let (meta, applied): (SnapshotMeta, Applied) =
+        store.read_record("snapshot")?.unwrap_or_default();
+    let (mut history, mut membership) = (applied.history, meta.last_membership.membership);
+    (meta.last_log_id.into_iter()).for_each(|log_id| history.insert_log_id(log_id));
+    let snapshot_length = meta.last_log_id.next_index();
+    let entries = store.begin_read()?.open_table(ENTRIES)?;
+    for row in entries.iter()? {
+        let entry: Entry = decode_row(row?.1.value())?;
+        if entry.log_id.index >= snapshot_length {
+            history.insert_log_id(entry.log_id);
+            if let EntryPayload::Membership(later) = entry.payload {
+                membership = later;
+            }
+        }
+    }
+    // Log formats 1 and 2 have no such record.
+    let committed_length = store.read_record("committed_length")?.unwrap_or(0);
+    Ok(Description {
+        summary: LogSummary {
+            history,
+            committed_length: snapshot_length.max(committed_length),
+        },
+        generation: membership.generation,
+        nodes: membership.members.nodes.into_keys().collect(),
+    })
+}
+
+// The parts of the rows of log formats 1 to 3 that describe the log rather than its runs.
+
+#[derive(Deserialize)]
+struct Entry {
+    log_id: LogId,
+    payload: EntryPayload,
+}
+
+#[derive(Deserialize)]
+enum EntryPayload {
+    Blank,
+    Normal(IgnoredAny),
+    Membership(Membership),
+}
+
+#[derive(Default, Deserialize)]
+struct Membership {
+    members: Members,
+    generation: Vec<u64>,
+}
+
+#[derive(Default, Deserialize)]
+struct Members {
+    nodes: BTreeMap<NodeId, IgnoredAny>,
+}
+
+#[derive(Default, Deserialize)]
+struct SnapshotMeta {
+    last_log_id: Option<LogId>,
+    last_membership: StoredMembership,
+}
+
+#[derive(Default, Deserialize)]
+struct StoredMembership {
+    membership: Membership,
+}
+
+#[derive(Default, Deserialize)]
+struct Applied {
+    #[serde(default)]
+    history: History,
+}

@@ -43,7 +43,7 @@ pub trait Interpreter: Send + Sync {
 
     /// As [`Self::fire_declaration`], for exactly the instances whose arguments `is_selected` accepts.
     /// With `includes_nested`, an instance also has the steps of its [nested rules](crate::Declaration::nested_rules),
-    /// and `declaration` may be any index of [`Outline::get_action`].
+    /// and the steps of other rules that call it. Then `declaration` may be any index of [`Outline::get_action`].
     fn fire_instances(
         &self,
         declaration: usize,

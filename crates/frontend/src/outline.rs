@@ -1,5 +1,7 @@
 //! The declarations of a model, as results and schedules name them.
 
+use std::collections::HashMap;
+
 use fleetcheck_model::DeadlockMode;
 
 use crate::{Binding, Doubt, Notation, Value};
@@ -9,6 +11,7 @@ use crate::{Binding, Doubt, Notation, Value};
 pub struct Outline {
     pub notation: Notation,
     pub variables: Vec<String>,
+    pub record_fields: RecordFields,
     /// Every top-level constant with its value as source text.
     pub constants: Vec<(String, String)>,
     /// The names of the assumptions and constraints that discard states.
@@ -38,6 +41,22 @@ impl Outline {
     /// The indexes of [`Self::enclosing_actions`] follow those of [`Self::rules`].
     pub fn get_action(&self, index: usize) -> &Declaration {
         (self.rules.get(index)).unwrap_or_else(|| &self.enclosing_actions[index - self.rules.len()])
+    }
+}
+
+/// Distinguishes TLA+ records from maps with string keys, which are the same kind of value. Maps each field
+/// name of a record constructor to whether the specification also uses that string as a value.
+#[derive(Clone, Debug, Default)]
+pub struct RecordFields(pub HashMap<String, bool>);
+
+impl RecordFields {
+    /// Whether all keys of `value` are field names, and at least one of them is not used as a value.
+    pub fn is_record(&self, value: &Value) -> bool {
+        let Value::Record(fields) = value else {
+            return false;
+        };
+        let mut usages = fields.iter().map(|(name, _)| self.0.get(&**name));
+        usages.clone().all(|it| it.is_some()) && usages.any(|it| it == Some(&false))
     }
 }
 

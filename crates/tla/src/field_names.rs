@@ -1,20 +1,35 @@
-//! Warns of an `EXCEPT` on a field that no record has, which leaves the record unchanged.
+//! The uses of strings as field names and as values.
 
 use std::collections::HashSet;
 
-use crate::{Expr, ExprKind, Span, Specification, Symbol, Value};
+use fleetcheck_frontend::RecordFields;
+
+use crate::{Builtin, Expr, ExprKind, Span, Specification, Symbol, Value};
 
 #[derive(Default)]
 struct FieldNames {
-    /// The field names of constructors, and all strings that are no key of an `EXCEPT`.
-    defined: HashSet<Symbol>,
+    /// The field names of record constructors and record sets.
+    declared: HashSet<Symbol>,
+    /// The constant keys of applications.
+    selected: HashSet<Symbol>,
+    /// The constant keys of `EXCEPT`.
     updated: Vec<(Symbol, Span)>,
+    /// All other strings.
+    values: HashSet<Symbol>,
 }
 
 impl FieldNames {
+    fn collect(specification: &Specification) -> Self {
+        let mut names = Self::default();
+        for definition in &specification.definitions {
+            names.add_expression(&definition.body);
+        }
+        names
+    }
+
     fn add_value(&mut self, value: &Value) {
         match value {
-            Value::String(text) => drop(self.defined.insert(text.clone())),
+            Value::String(text) => drop(self.values.insert(text.clone())),
             Value::Set(items) | Value::Tuple(items) => {
                 items.iter().for_each(|it| self.add_value(it))
             }
@@ -30,8 +45,14 @@ impl FieldNames {
         match &expression.kind {
             ExprKind::Constant(value) => self.add_value(value),
             ExprKind::Record(fields) | ExprKind::RecordSet(fields) => {
-                self.defined
+                self.declared
                     .extend(fields.iter().map(|(name, _)| name.clone()));
+            }
+            ExprKind::Builtin(Builtin::Apply, operands)
+                if let ExprKind::Constant(Value::String(name)) = &operands[1].kind =>
+            {
+                self.selected.insert(name.clone());
+                return self.add_expression(&operands[0]);
             }
             ExprKind::Except(function, updates) => {
                 self.add_expression(function);
@@ -54,13 +75,18 @@ impl FieldNames {
     }
 }
 
+pub fn list_record_fields(specification: &Specification) -> RecordFields {
+    let names = FieldNames::collect(specification);
+    let fields = names.declared.iter();
+    RecordFields((fields.map(|it| (it.as_str().to_owned(), names.values.contains(it)))).collect())
+}
+
+/// Warns of an `EXCEPT` on a field that no record has, which leaves the record unchanged.
 pub fn check_field_names(specification: &mut Specification) {
-    let mut names = FieldNames::default();
-    for definition in &specification.definitions {
-        names.add_expression(&definition.body);
-    }
+    let names = FieldNames::collect(specification);
+    let mut known = &(&names.declared | &names.selected) | &names.values;
     for (name, span) in names.updated {
-        if names.defined.insert(name.clone()) {
+        if known.insert(name.clone()) {
             let name = name.as_str();
             let message =
                 format!("no record has the field `{name}`, so this EXCEPT changes nothing");

@@ -146,19 +146,89 @@ Next == Add(7) \/ \E i \in 1..2 : Receive(i)";
     }
 }
 
-/// Known issue: the step has the name `Next`, which the line does not select.
 #[test]
-#[should_panic(expected = "Rejected")]
-fn known_issue_a_line_may_name_an_action_behind_a_guard() {
+fn a_line_may_name_an_action_behind_a_guard() {
     let sandbox = Sandbox::new("");
-    let body = r"VARIABLE n
+    sandbox.write_file("Main.cfg", "INIT Init NEXT Next");
+    for caller in [
+        r"n = 0 /\ Add(2)",
+        r"Add(2) /\ n' > 0",
+        r"n' \in 1..2 /\ Add(n') /\ n' > 1",
+        r"IF n = 0 THEN Add(2) ELSE Add(3)",
+        r"CASE n = 1 -> Add(3) [] OTHER -> Add(2)",
+        r"\E j \in 2..3 : j < 3 /\ (n' = 3 \/ Add(j))",
+        r"LET Step == Add(2) IN Step",
+        r"Guard(n = 0, Add(2))",
+        r"Guard(n = 1, Add(3)) \/ <<Add(2)>>_n",
+        r"\A j \in {2} : n = 0 => Add(j)",
+        r"(1 \div n = 0 /\ Add(3)) \/ (n = 0 /\ Add(2))",
+    ] {
+        let body = format!(
+            "VARIABLE n\nInit == n = 0\nAdd(i) == n' = n + i\nGuard(P, A) == P /\\ A\nNext == Add(1) \\/ ({caller})"
+        );
+        sandbox.write_module("Main", &body);
+        for (line, expected_exit_code) in [
+            (r#"{"rule": "Add", "state": {"n": 2}}"#, 0),
+            (r#"{"rule": "Add", "parameters": {"i": 2}}"#, 0),
+            (r#"{"rule": "Add", "state": {"n": 3}}"#, 1),
+            (
+                r#"{"rule": "Add", "parameters": {"i": 1}, "state": {"n": 2}}"#,
+                1,
+            ),
+        ] {
+            sandbox.write_file("log.ndjson", line);
+            sandbox.run_command("validate Main.tla log.ndjson", expected_exit_code);
+        }
+    }
+}
+
+#[test]
+fn a_caller_over_a_large_set_does_not_block_a_log_of_direct_calls() {
+    let sandbox = Sandbox::new("");
+    sandbox.write_file("Main.cfg", "INIT Init NEXT Next");
+    for size in [21, 40] {
+        let body = format!(
+            r"VARIABLE n
 Init == n = 0
 Add(i) == n' = n + i
-Next == Add(1) \/ (n = 0 /\ Add(2))";
+Next == Add(1) \/ \E batch \in SUBSET (1..{size}) : batch = {{}} /\ Add(2)"
+        );
+        sandbox.write_module("Main", &body);
+        sandbox.write_file("log.ndjson", "{\"rule\": \"Add\"}\n".repeat(1000));
+        sandbox.run_command("validate Main.tla log.ndjson", 0);
+        sandbox.write_file("log.ndjson", r#"{"rule": "Add", "state": {"n": 2}}"#);
+        sandbox.run_command("validate Main.tla log.ndjson", 3);
+    }
+}
+
+#[test]
+fn an_object_has_all_keys_of_a_map_and_some_fields_of_a_record() {
+    let sandbox = Sandbox::new("");
+    let body = r#"CONSTANT Nodes
+VARIABLES rows, seeded, owners, queue, sparse
+Row == [status |-> "sent", attempts |-> 1]
+Init == /\ rows = [u \in {"u1", "u2"} |-> Row] /\ seeded = [u1 |-> 1, u2 |-> 2]
+        /\ owners = [node \in Nodes |-> 0] /\ queue = <<7, 7>> /\ sparse = 3 :> 1 @@ 5 :> 1
+Next == UNCHANGED <<rows, seeded, owners, queue, sparse>>"#;
     sandbox.write_module("Main", body);
-    sandbox.write_file("Main.cfg", "INIT Init NEXT Next");
-    sandbox.write_file("log.ndjson", r#"{"rule": "Add", "state": {"n": 2}}"#);
-    sandbox.run_command("validate Main.tla log.ndjson", 0);
+    sandbox.write_file("Main.cfg", "INIT Init NEXT Next CONSTANT Nodes = {a, b}");
+    for (state, expected_exit_code) in [
+        (
+            r#"{"rows": {"u2": {"status": "sent"}, "u1": {"attempts": 1}}}"#,
+            0,
+        ),
+        (r#"{"rows.u1": {"status": "sent"}}"#, 0),
+        (r#"{"rows": {"u1": {"status": "sent"}}}"#, 1),
+        (r#"{"rows": {}}"#, 1),
+        (r#"{"rows.u1": {}}"#, 1),
+        (r#"{"seeded": {"u1": 1}}"#, 1),
+        (r#"{"owners": {"b": 0, "a": 0}}"#, 0),
+        (r#"{"owners": {"a": 0}}"#, 1),
+        (r#"{"queue": {"1": 7}}"#, 1),
+        (r#"{"sparse": {"3": 1, "03": 1}}"#, 1),
+    ] {
+        validate_state(&sandbox, "Main.tla", state, expected_exit_code);
+    }
 }
 
 #[test]

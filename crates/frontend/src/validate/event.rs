@@ -205,8 +205,7 @@ impl<'m> Names<'m> {
                 .domain
                 .iter()
                 .flatten();
-            let indexes =
-                domain.positions(|value| pattern.matches_value(value, self.outline.notation));
+            let indexes = domain.positions(|value| pattern.matches_value(value, self.outline));
             action.selection[position] = indexes.exactly_one().ok();
             action.parameters.push((position, pattern));
         }
@@ -245,7 +244,7 @@ impl<'a> Event<'a> {
         source: Option<&I::State>,
         mut visit: impl FnMut(usize, Firing<I::State>),
     ) {
-        let notation = interpreter.get_outline().notation;
+        let outline = interpreter.get_outline();
         for action in self
             .actions
             .iter()
@@ -254,7 +253,7 @@ impl<'a> Event<'a> {
             let has_arguments = |arguments: &[Value]| {
                 action.parameters.iter().all(|&(position, pattern)| {
                     (arguments.get(position))
-                        .is_none_or(|argument| pattern.matches_value(argument, notation))
+                        .is_none_or(|argument| pattern.matches_value(argument, outline))
                 })
             };
             for firing in interpreter.fire_instances(
@@ -322,8 +321,7 @@ impl<'a> Event<'a> {
             .find_map(|firing| firing.get_successor().cloned())?;
         self.fields.iter().find_map(|field| {
             let value = interpreter.read_variable(&state, field.variable);
-            let name =
-                (field.pattern).find_missing_component(field.path, &value, outline.notation)?;
+            let name = (field.pattern).find_missing_component(field.path, &value, outline)?;
             let variable = &outline.variables[field.variable];
             Some(format!(
                 "the variable {variable:?} has no component {name:?}"
@@ -347,7 +345,7 @@ impl<'a> Event<'a> {
             };
             let find_position = |arguments: &[Value]| {
                 let mut mismatches = action.parameters.iter().filter(|&&(position, pattern)| {
-                    (arguments.get(position)).is_some_and(|it| !pattern.matches_value(it, outline.notation))
+                    (arguments.get(position)).is_some_and(|it| !pattern.matches_value(it, outline))
                 });
                 let &(position, _) = mismatches.clone().next()?;
                 mismatches.all(|it| lacks_value(arguments, it.0)).then_some(position)
@@ -386,7 +384,7 @@ fn compare_fields<I: Interpreter>(
     let (outline, variable) = (interpreter.get_outline(), fields.first()?.variable);
     let value = &interpreter.read_variable(state, variable);
     (fields.iter().enumerate()).find_map(|(index, &Field { path, pattern, .. })| {
-        let mismatch = pattern.compare_at(path, value, outline.notation).err()?;
+        let mismatch = pattern.compare_at(path, value, outline).err()?;
         let root = Selector::Field(outline.variables[variable][..].into());
         let selectors =
             (mismatch.parents.iter().rev()).map(|(value, index)| value.get_selector(*index));
@@ -400,6 +398,9 @@ fn compare_fields<I: Interpreter>(
             match mismatch.expected {
                 Expectation::Pattern(expected) => {
                     format!("{field} is {actual} in the model, but {expected} in the log")
+                }
+                Expectation::Absence => {
+                    format!("{field} is {actual} in the model, but missing in the log")
                 }
                 Expectation::Component(name) => {
                     format!("{field} has no component {name:?} in the model")

@@ -2,7 +2,7 @@
 
 use super::matching::has_perfect_matching;
 use super::tape::{Kind, Pattern};
-use crate::{Notation, Value};
+use crate::{Notation, Outline, Value};
 
 /// Where a value differs from a pattern.
 pub(super) struct Mismatch<'a> {
@@ -16,12 +16,14 @@ pub(super) enum Expectation<'a> {
     Pattern(Pattern<'a>),
     /// A field name or an index.
     Component(&'a str),
+    /// The value does not exist, because the object for its function lacks that key.
+    Absence,
 }
 
 type Comparison<'a> = Result<(), Box<Mismatch<'a>>>;
 
 impl<'a> Pattern<'a> {
-    pub fn matches_value(self, value: &Value, notation: Notation) -> bool {
+    pub fn matches_value(self, value: &Value, outline: &Outline) -> bool {
         match (self.get_kind(), value) {
             (Kind::Null, Value::Undefined) => true,
             (Kind::Boolean(expected), Value::Boolean(actual)) => expected == actual,
@@ -29,26 +31,26 @@ impl<'a> Pattern<'a> {
             (Kind::Integer(expected), Value::Symbol(name)) => {
                 get_scalarset_index(name).and_then(|text| text.parse().ok()) == Some(*expected)
             }
-            (Kind::Text(text), _) => has_text(value, text, notation),
+            (Kind::Text(text), _) => has_text(value, text, outline.notation),
             (Kind::Array, Value::Set(elements)) => {
                 let patterns = Vec::from_iter(self.list_children());
                 patterns.len() == elements.len()
                     && has_perfect_matching(elements.len(), |pattern, element| {
-                        patterns[pattern].matches_value(&elements[element], notation)
+                        patterns[pattern].matches_value(&elements[element], outline)
                     })
             }
-            _ => (self.compare_children(value, notation)).is_some_and(|result| result.is_ok()),
+            _ => (self.compare_children(value, outline)).is_some_and(|result| result.is_ok()),
         }
     }
 
     /// Compares the pattern with the part of `value` at `path`, such as `[1].phase`.
-    pub fn compare_at(self, path: &'a str, value: &'a Value, notation: Notation) -> Comparison<'a> {
+    pub fn compare_at(self, path: &'a str, value: &'a Value, outline: &Outline) -> Comparison<'a> {
         if let Some((component, rest)) = split_component(path) {
-            return self.compare_component(component, rest, value, 0, notation);
+            return self.compare_component(component, rest, value, 0, outline);
         }
-        match self.compare_children(value, notation) {
+        match self.compare_children(value, outline) {
             Some(result) => result,
-            None if self.matches_value(value, notation) => Ok(()),
+            None if self.matches_value(value, outline) => Ok(()),
             None => Err(create_mismatch(value, Expectation::Pattern(self))),
         }
     }
@@ -59,15 +61,17 @@ impl<'a> Pattern<'a> {
         self,
         path: &'a str,
         value: &Value,
-        notation: Notation,
+        outline: &Outline,
     ) -> Option<&'a str> {
-        let descend =
-            |pattern: Self, component, rest| match find_component(value, component, 0, notation) {
-                Some(index) => {
-                    pattern.find_missing_component(rest, value.get_child(index), notation)
-                }
-                None => (!matches!(value, Value::Map(_))).then_some(component),
-            };
+        let descend = |pattern: Self, component, rest| match find_component(
+            value,
+            component,
+            0,
+            outline.notation,
+        ) {
+            Some(index) => pattern.find_missing_component(rest, value.get_child(index), outline),
+            None => (!matches!(value, Value::Map(_))).then_some(component),
+        };
         match (split_component(path), self.get_kind()) {
             (Some((component, rest)), _) => descend(self, component, rest),
             (None, Kind::Object) => self
@@ -75,34 +79,57 @@ impl<'a> Pattern<'a> {
                 .find_map(|it| descend(it, it.get_key(), "")),
             (None, _) => {
                 (self.list_children().zip(0..value.count_children())).find_map(|(it, index)| {
-                    it.find_missing_component("", value.get_child(index), notation)
+                    it.find_missing_component("", value.get_child(index), outline)
                 })
             }
         }
     }
 
     /// Returns `None` unless the pattern describes the children of `value` one by one.
-    fn compare_children(self, value: &'a Value, notation: Notation) -> Option<Comparison<'a>> {
+    fn compare_children(self, value: &'a Value, outline: &Outline) -> Option<Comparison<'a>> {
         let mut children = self.list_children().enumerate();
         match (self.get_kind(), value) {
             (Kind::Object, Value::Record(_) | Value::Map(_) | Value::Sequence(_)) => {
-                Some(children.try_for_each(|(hint, child)| {
-                    child.compare_component(child.get_key(), "", value, hint, notation)
-                }))
+                let comparison = children.try_for_each(|(hint, child)| {
+                    child.compare_component(child.get_key(), "", value, hint, outline)
+                });
+                Some(comparison.and_then(|()| self.check_missing_keys(value, outline)))
             }
             // In TLA+, a record is also a function.
-            (Kind::Array, Value::Record(_)) if notation != Notation::Tla => None,
+            (Kind::Array, Value::Record(_)) if outline.notation != Notation::Tla => None,
             (Kind::Array, Value::Record(_) | Value::Map(_) | Value::Sequence(_))
                 if children.clone().count() == value.count_children() =>
             {
                 Some(
                     children.try_for_each(|(index, child)| {
-                        child.compare_child("", value, index, notation)
+                        child.compare_child("", value, index, outline)
                     }),
                 )
             }
             _ => None,
         }
+    }
+
+    /// Fails if this object lacks a key of `value`, and the keys of `value` are part of the state.
+    fn check_missing_keys(self, value: &'a Value, outline: &Outline) -> Comparison<'a> {
+        let is_empty = self.list_children().next().is_none();
+        if outline.notation == Notation::Murphi
+            || !is_empty && outline.record_fields.is_record(value)
+        {
+            return Ok(());
+        }
+        let mut is_logged = vec![false; value.count_children()];
+        for (hint, child) in self.list_children().enumerate() {
+            if let Some(index) = find_component(value, child.get_key(), hint, outline.notation) {
+                is_logged[index] = true;
+            }
+        }
+        let Some(index) = is_logged.iter().position(|is_logged| !is_logged) else {
+            return Ok(());
+        };
+        let mut mismatch = create_mismatch(value.get_child(index), Expectation::Absence);
+        mismatch.parents.push((value, index));
+        Err(mismatch)
     }
 
     fn compare_component(
@@ -111,11 +138,11 @@ impl<'a> Pattern<'a> {
         rest: &'a str,
         value: &'a Value,
         hint: usize,
-        notation: Notation,
+        outline: &Outline,
     ) -> Comparison<'a> {
-        let index = find_component(value, component, hint, notation)
+        let index = find_component(value, component, hint, outline.notation)
             .ok_or_else(|| create_mismatch(value, Expectation::Component(component)))?;
-        self.compare_child(rest, value, index, notation)
+        self.compare_child(rest, value, index, outline)
     }
 
     fn compare_child(
@@ -123,9 +150,9 @@ impl<'a> Pattern<'a> {
         path: &'a str,
         value: &'a Value,
         index: usize,
-        notation: Notation,
+        outline: &Outline,
     ) -> Comparison<'a> {
-        (self.compare_at(path, value.get_child(index), notation)).map_err(|mut mismatch| {
+        (self.compare_at(path, value.get_child(index), outline)).map_err(|mut mismatch| {
             mismatch.parents.push((value, index));
             mismatch
         })

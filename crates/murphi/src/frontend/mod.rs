@@ -147,6 +147,7 @@ fn create_outline(model: &TypedModel, variables: Vec<String>) -> Outline {
         warnings: Vec::new(),
         notation: Notation::Murphi,
         variables,
+        record_fields: Default::default(),
         constants: constants.collect(),
         has_constraints: !model.assumptions.is_empty(),
         assumptions: (model

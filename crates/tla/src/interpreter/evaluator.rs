@@ -8,7 +8,7 @@ use super::environment::{
 };
 use super::expressions::evaluate;
 use super::set_cache::SetCache;
-use crate::limits::{RECURSION_LIMIT, grow_stack};
+use crate::limits::{RECURSION_LIMIT, SET_SIZE_LIMIT, grow_stack};
 use crate::source::is_builtin_source;
 use crate::{
     Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Level, Result, Span, Specification, Value,
@@ -26,6 +26,8 @@ pub struct ReferenceEvaluator<'a> {
     pub specification: &'a Specification,
     pub interpreter: &'a Interpreter<'a>,
     pub step_count: Cell<u64>,
+    /// The expressions and the elements of large sets that may still be evaluated.
+    pub budget: Cell<u64>,
     depth: Cell<usize>,
     /// The applications that have exceeded the recursion limit even at the applied key.
     pub exhausted_application_count: Cell<usize>,
@@ -51,6 +53,7 @@ impl<'a> ReferenceEvaluator<'a> {
             depth: Cell::new(0),
             exhausted_application_count: Cell::new(0),
             step_count: Cell::new(0),
+            budget: Cell::new(u64::MAX),
             last_id: Cell::new(0),
             partial_read_count: Cell::new(0),
             set_cache: SetCache::default(),
@@ -84,13 +87,26 @@ impl<'a> ReferenceEvaluator<'a> {
 
     pub fn apply_builtin(&self, builtin: Builtin, operands: &[Value]) -> Result<Value> {
         let (symbols, stop) = (&self.specification.symbols, &self.interpreter.stop);
-        let compute = || apply_builtin(builtin, operands, symbols, stop);
+        let compute = || {
+            self.consume_budget(estimate_element_count(builtin, operands))?;
+            apply_builtin(builtin, operands, symbols, stop)
+        };
         match builtin {
             Builtin::FunctionSet | Builtin::PowerSet | Builtin::Product | Builtin::BigUnion => {
                 self.set_cache.get_or_compute(builtin, operands, compute)
             }
             _ => compute(),
         }
+    }
+
+    #[inline]
+    fn consume_budget(&self, amount: u64) -> Result<()> {
+        let budget = self.budget.get().checked_sub(amount).ok_or_else(|| {
+            let message = "the search for guarded calls of the logged action exceeds its budget";
+            Diagnostic::create(ErrorKind::Exhausted, None, message)
+        })?;
+        self.budget.set(budget);
+        Ok(())
     }
 
     /// Runs `body` one level deeper, and gives `span` to an error that has none.
@@ -106,6 +122,7 @@ impl<'a> ReferenceEvaluator<'a> {
             fleetcheck_model::poll_memory();
         }
         check_stop(&self.interpreter.stop)?;
+        self.consume_budget(1)?;
         self.depth.set(depth + 1);
         self.step_count.update(|count| count + 1);
         let result = match depth % STACK_CHECK_INTERVAL {
@@ -124,6 +141,18 @@ impl<'a> ReferenceEvaluator<'a> {
             error
         })
     }
+}
+
+/// Estimates the size of a power set, a function set or a product, up to the limit for sets. It is 0 for other results.
+fn estimate_element_count(builtin: Builtin, operands: &[Value]) -> u64 {
+    let count = |set: &Value| set.expect_set().map_or(0.0, |it| it.len() as f64);
+    let size = match (builtin, operands) {
+        (Builtin::PowerSet, [base]) => count(base).exp2(),
+        (Builtin::FunctionSet, [domain, range]) => count(range).powf(count(domain)),
+        (Builtin::Product, _) => operands.iter().map(count).product(),
+        _ => return 0,
+    };
+    size.min(SET_SIZE_LIMIT as f64) as u64
 }
 
 impl<'a> Environment<'a> {

@@ -9,6 +9,7 @@ mod environment;
 mod evaluator;
 mod expressions;
 mod functions;
+mod guarded_calls;
 mod set_cache;
 mod sets;
 mod steps;
@@ -26,6 +27,7 @@ use parking_lot::ReentrantMutex;
 pub use self::causes::FalsePart;
 use self::environment::{Frame, StateView};
 use self::evaluator::{Environment, ReferenceEvaluator};
+use self::guarded_calls::{CallSearch, Callers, GUARDED_CALL_BUDGET};
 pub use self::steps::{ActionId, ActionLabel};
 use crate::{Diagnostic, Expr, LocalId, Result, Span, Specification, State, Value};
 
@@ -37,6 +39,8 @@ pub struct Interpreter<'a> {
     constant_lock: ReentrantMutex<()>,
     /// The actions of each definition, once they are known.
     actions: Vec<OnceLock<Vec<ActionId>>>,
+    /// The callers of each definition, once they are known.
+    callers: Vec<OnceLock<Callers>>,
     stop: Arc<AtomicBool>,
     /// If given, records what is printed.
     output: Option<Mutex<text::Output>>,
@@ -58,6 +62,7 @@ impl<'a> Interpreter<'a> {
             constants: vec![OnceLock::new(); specification.definitions.len()],
             constant_lock: ReentrantMutex::new(()),
             actions: vec![OnceLock::new(); specification.definitions.len()],
+            callers: (specification.definitions.iter().map(|_| OnceLock::new())).collect(),
             stop,
             output: None,
         }
@@ -241,7 +246,8 @@ impl<'a> Interpreter<'a> {
         actions
     }
 
-    /// Returns the successors of each selected instance of one action of `next`, or its failure.
+    /// Returns the successors of each selected instance of one action of `next`, or its failure. With
+    /// `includes_nested`, they include the steps of its disjuncts and its [guarded calls](guarded_calls).
     pub fn fire_action(
         &self,
         next: &Expr,
@@ -277,6 +283,20 @@ impl<'a> Interpreter<'a> {
             },
         );
         outcomes.extend(result.err().map(|error| (Vec::new(), Err(error))));
+        if let Some(id) = action.filter(|_| includes_nested) {
+            let search = CallSearch {
+                callers: self.callers[id].get_or_init(|| Callers::new(self.specification, id)),
+                is_selected,
+            };
+            let (current, partial) = (StateView::Complete(state), StateView::Partial(None));
+            let result = self.run_in_states(current, partial, |environment| {
+                environment.evaluator.budget.set(GUARDED_CALL_BUDGET);
+                search.visit_steps(next, environment, &mut |arguments, successor| {
+                    outcomes.push((arguments.to_vec(), Ok(vec![successor])));
+                })
+            });
+            outcomes.extend(result.err().map(|error| (Vec::new(), Err(error))));
+        }
         outcomes
     }
 

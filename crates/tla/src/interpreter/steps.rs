@@ -32,7 +32,7 @@ pub struct ActionLabel {
 }
 
 /// Returns the formulas that `formula` selects from, and their action, unless it is a whole step.
-fn split_formula<'a>(
+pub fn split_formula<'a>(
     specification: &'a Specification,
     formula: &'a Expr,
     action: ActionId,

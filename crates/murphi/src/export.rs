@@ -38,7 +38,7 @@ const BOUND_STORAGE: &str = "type LoopBound_: -4611686018427387903..461168601842
 #[derive(Debug, thiserror::Error)]
 #[error(
     "line {line}: to export a `terminal` that uses this value, declare its type by name: \
-     it has an unnamed `enum` or `scalarset`"
+     it has an `enum` or `scalarset` whose name is missing or hidden"
 )]
 pub struct ExportError {
     line: u32,

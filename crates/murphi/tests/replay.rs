@@ -83,6 +83,7 @@ fn replay_within(text: &str, schedule: &Schedule, state_limit: usize) -> ReplayR
         checks_liveness: false,
         state_limit,
         search_region: &|_| Err("the region is too large".to_owned()),
+        is_machine_closed: &|| true,
         exclude_violation: &|| Err("the model is too large".to_owned()),
     };
     (load_text(text).create_interpreter(&StopFlag::default())).replay_schedule(&schedule, &options)
@@ -476,6 +477,7 @@ fn a_stop_ends_the_creation_of_a_trace() {
             stop.store(true, std::sync::atomic::Ordering::Relaxed);
             Err("out of memory".to_owned())
         },
+        is_machine_closed: &|| true,
         exclude_violation: &|| Ok(()),
     };
     let schedule = create_schedule(text, Target::Liveness(0), &[0, 0]);

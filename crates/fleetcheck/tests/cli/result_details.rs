@@ -213,6 +213,7 @@ fn assert_exported_terminal_holds(locals: &str, statements: &str) {
     let sandbox = Sandbox::new(format!(
         "type Phase: enum {{ Idle, Done }}; var x: 0..1;
         function take(var n: 0..1): 0..1; begin n := 1; return 1; end;
+        function get_first(first, second: 0..1): 0..1; begin return first; end;
         function is_done(): boolean; var n: 0..1; {locals} begin n := 0; {statements}; return true; end;
         startstate begin x := 0; end; terminal is_done();"
     ));
@@ -229,10 +230,12 @@ fn exported_terminal_reads_an_operand_before_a_later_write() {
     assert_exported_terminal_holds(&locals, "phases[0] := Done; phases[take(n)] := phases[0]");
 }
 
-/// Known issue: no range holds every integer, so the variable for the operand overflows.
 #[test]
-#[should_panic(expected = "outside the range")]
-fn known_issue_exported_terminal_may_have_a_large_operand_before_a_write() {
+fn exported_terminal_may_have_a_large_operand_before_a_write() {
+    assert_exported_terminal_holds(
+        "",
+        "assert (n = 0 ? n - 4611686018427387905 : 0) + take(n) = -4611686018427387904",
+    );
     assert_exported_terminal_holds("", "assert x + 4611686018427387904 > take(n)");
 }
 
@@ -299,8 +302,38 @@ fn exported_ruleset_has_no_interval() {
 }
 
 #[test]
-#[should_panic(expected = "the export has another verdict")]
-fn known_issue_exported_terminal_may_hide_the_type_of_an_operand() {
+fn exported_terminal_reads_an_operand_of_an_unnamed_type_before_a_later_write() {
+    assert_exported_terminal_holds(
+        "marks: array [0..1] of enum { Unset, Set };",
+        "marks[0] := Set; marks[take(n)] := marks[n]; assert marks[1] = Set",
+    );
+}
+
+#[test]
+fn exported_terminal_reads_an_index_and_an_argument_before_a_later_write() {
+    assert_exported_terminal_holds(
+        "grid: array [0..1] of array [0..1] of boolean;",
+        "clear grid; grid[0][1] := true; assert grid[n][take(n)]",
+    );
+    assert_exported_terminal_holds("", "assert get_first(n, take(n)) = 0");
+}
+
+#[test]
+fn export_refuses_an_overwritten_operand_of_an_unnamed_type() {
+    let sandbox = Sandbox::new(
+        "var x: 0..1; type Row: record mark: enum { Unset, Set }; end;
+        function reset(var row: Row): boolean; begin row.mark := Unset; return true; end;
+        function is_done(): boolean; var row: Row;
+        begin row.mark := Set; return row.mark = (reset(row) ? Set : Unset); end;
+        startstate begin x := 0; end; terminal is_done();",
+    );
+    sandbox.check_model("--deadlock stuck", 0);
+    let output = sandbox.run_command("export model.m", 2);
+    assert_contains(&output.stderr, "line 4: to export a `terminal`");
+}
+
+#[test]
+fn exported_terminal_may_hide_the_type_of_an_operand() {
     let sandbox = Sandbox::new(
         "type N: 0..3; E: enum { A, B }; var x: N;
         function take(var n: N): N; begin n := n + 1; return n; end;

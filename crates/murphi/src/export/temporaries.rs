@@ -10,7 +10,7 @@ use super::Exporter;
 use super::failures::join_tests;
 use crate::typed::{
     Alias, Call, Expression, ExpressionKind, FunctionId, Span, StatementKind, TypeId, TypeKind,
-    VariableKind,
+    VariableId, VariableKind,
 };
 
 /// The temporary variables of one function or rule.
@@ -19,6 +19,8 @@ pub(super) struct Temporaries {
     /// By the span of the expression that each replaces.
     names: HashMap<Span, String>,
     declarations: Vec<(String, TypeId, Span)>,
+    /// An operand that needs a variable whose type cannot be written.
+    undeclarable_span: Option<Span>,
     /// They belong to the rule of a `terminal`, not to the check of a function.
     pub is_in_rule: bool,
 }
@@ -91,6 +93,7 @@ impl Exporter<'_> {
 
     /// Returns the `var` sections of `temporaries`.
     pub(super) fn declare_temporaries(&mut self, temporaries: &Temporaries) -> String {
+        self.unnamed_type_span = self.unnamed_type_span.or(temporaries.undeclarable_span);
         (temporaries.declarations.iter())
             .map(|(name, type_id, span)| {
                 format!("var {name}: {}; ", self.declare_type(*type_id, *span))
@@ -146,6 +149,10 @@ impl Exporter<'_> {
             ExpressionKind::Call(call) if self.get_result_type(call.function).is_some() => {
                 self.run_check(call, expression.span)
             }
+            ExpressionKind::Call(call) => self.extract_argument_writes(call),
+            ExpressionKind::Index { .. } => {
+                self.store_indexes(expression, &self.list_expression_writes(expression))
+            }
             _ => operands.iter().map(|it| self.extract_writes(it)).collect(),
         }
     }
@@ -157,12 +164,14 @@ impl Exporter<'_> {
             _ if !expressions.iter().any(|it| self.has_write(it)) => String::new(),
             StatementKind::Alias { .. } | StatementKind::Call(_) => String::new(),
             StatementKind::Assign { target, value } if self.has_write(target) => {
-                self.store_operand(value) + &self.extract_writes(target)
+                self.store_operand(value, &self.list_expression_writes(target))
+                    + &self.extract_writes(target)
             }
             StatementKind::If { .. } => self.store_chain(&expressions, |it| format!("!{it}")),
             StatementKind::Switch { value, .. } => {
-                let (text, value) = (self.store_operand(value), self.format_bound(value));
                 let labels = &expressions[1..];
+                let text = self.store_operand(value, &self.list_writes(labels));
+                let value = self.format_bound(value);
                 match labels.iter().any(|it| self.has_write(it)) {
                     true => text + &self.store_chain(labels, |it| format!("({value}) != {it}")),
                     false => text,
@@ -189,10 +198,44 @@ impl Exporter<'_> {
 
     /// Returns the statements that make the writes of `call`, which has `span`, and exit if it fails.
     pub(super) fn run_check(&mut self, call: &Call, span: Span) -> String {
-        let text = String::from_iter(call.arguments.iter().map(|it| self.extract_writes(it)));
+        let text = self.extract_argument_writes(call);
         let result = (self.get_result_type(call.function)).map(|it| self.add_temporary(span, it));
         let check = self.format_check_call(call, result);
         text + &self.format_exit(join_tests([self.format_argument_tests(call), Some(check)]))
+    }
+
+    /// Makes the writes of the arguments of `call`, and stores each argument that precedes one.
+    fn extract_argument_writes(&mut self, call: &Call) -> String {
+        let (model, arguments) = (self.model, call.arguments.iter().collect_vec());
+        let mut text = String::new();
+        for (index, &parameter) in model.functions[call.function].parameters.iter().enumerate() {
+            let (argument, writes) = (arguments[index], self.list_writes(&arguments[index + 1..]));
+            let is_reference = model.variables[parameter].kind == VariableKind::ReferenceParameter;
+            if writes.is_empty() {
+                text += &self.extract_writes(argument);
+            } else if !argument.is_designator() {
+                text += &self.store_operand(argument, &writes);
+            } else {
+                text += &self.store_indexes(argument, &writes);
+                if !is_reference && self.may_overwrite(&writes, argument) {
+                    text += &self.copy_argument(argument);
+                }
+            }
+        }
+        text
+    }
+
+    /// Returns the statements that copy `designator`, which may be undefined, to a temporary variable.
+    fn copy_argument(&mut self, designator: &Expression) -> String {
+        let exit = self.format_exit(self.format_operand_tests(designator));
+        let value = self.format_bound(designator);
+        let name = self.add_temporary(designator.span, designator.type_id);
+        match self.model.types.is_scalar(designator.type_id) {
+            true => format!(
+                "{exit}undefine {name}; if !isundefined({value}) then {name} := {value}; end; "
+            ),
+            false => format!("{exit}{name} := {value}; "),
+        }
     }
 
     /// Stores each of `operands` that precedes a write.
@@ -200,11 +243,19 @@ impl Exporter<'_> {
         let Some(last) = operands.iter().rposition(|it| self.has_write(it)) else {
             return String::new();
         };
+        let writes = self.list_writes(operands);
         let text = operands[..last]
             .iter()
-            .map(|it| self.store_operand(it))
+            .map(|it| self.store_operand(it, &writes))
             .join("");
         text + &self.extract_writes(operands[last])
+    }
+
+    fn list_writes(&self, expressions: &[&Expression]) -> Vec<VariableId> {
+        (expressions
+            .iter()
+            .flat_map(|it| self.list_expression_writes(it)))
+        .collect()
     }
 
     /// Stores `operands` in turn, while the condition `format_continuation` holds for the last one.
@@ -213,29 +264,88 @@ impl Exporter<'_> {
         operands: &[&Expression],
         format_continuation: impl Fn(String) -> String,
     ) -> String {
-        let mut text = String::new();
+        let (mut text, writes) = (String::new(), self.list_writes(operands));
         for operand in operands {
-            text += &self.store_operand(operand);
+            text += &self.store_operand(operand, &writes);
             let value = format!("({})", self.format_bound(operand));
             text += &format!("if {} then ", format_continuation(value));
         }
         text + &"end; ".repeat(operands.len())
     }
 
-    /// As [`Self::store_value`], but only tests an `operand` whose type has no name, or one that a
-    /// variable may hide.
-    fn store_operand(&mut self, operand: &Expression) -> String {
-        let may_be_hidden = |word: &str| {
-            (self.model.types.0.iter()).any(|it| it.name.as_deref() == Some(word))
-                && self.model.variables.iter().any(|it| it.name == word)
-        };
-        let type_text = self.format_type(operand.type_id);
-        match type_text.is_some_and(|text| !text.split([' ', ';', '[', ']']).any(may_be_hidden)) {
-            true => self.store_value(operand),
-            false => {
-                self.extract_writes(operand) + &self.format_exit(self.format_success_test(operand))
-            }
+    /// Returns the statements after which the text of `operand` keeps its value during `later_writes`.
+    /// No variable holds every integer, and some types cannot be declared, so it may store the parts of `operand`.
+    fn store_operand(&mut self, operand: &Expression, later_writes: &[VariableId]) -> String {
+        let is_integer = matches!(self.model.types[operand.type_id].kind, TypeKind::Integer);
+        if self.temporaries.get_name(operand.span).is_some()
+            || !is_integer && self.is_declarable(operand.type_id)
+        {
+            return self.store_value(operand);
         }
+        let text = match &operand.kind {
+            ExpressionKind::Conditional(operands) => {
+                let [condition, branches @ ..] = &**operands;
+                let text = self.store_value(condition);
+                let [first, second] = branches
+                    .each_ref()
+                    .map(|it| self.store_operand(it, later_writes));
+                format!(
+                    "{text}if {} then {first}else {second}end; ",
+                    self.format_bound(condition)
+                )
+            }
+            _ if operand.is_designator() => {
+                if self.may_overwrite(later_writes, operand) {
+                    Rc::make_mut(&mut self.temporaries).undeclarable_span = Some(operand.span);
+                }
+                self.store_indexes(operand, later_writes)
+            }
+            ExpressionKind::Call(_) => return self.store_value(operand),
+            kind => (kind.list_operands().iter())
+                .map(|it| self.store_operand(it, later_writes))
+                .collect(),
+        };
+        text + &self.format_exit(self.format_success_test(operand))
+    }
+
+    /// Returns the statements after which `designator` keeps its location during `later_writes`.
+    fn store_indexes(&mut self, designator: &Expression, later_writes: &[VariableId]) -> String {
+        match &designator.kind {
+            ExpressionKind::Field { record, .. } => self.store_indexes(record, later_writes),
+            ExpressionKind::Index { array, index } => {
+                self.store_indexes(array, later_writes) + &self.store_operand(index, later_writes)
+            }
+            _ => String::new(),
+        }
+    }
+
+    /// Whether one of `writes` may change the variable of `designator`, also through a reference.
+    fn may_overwrite(&self, writes: &[VariableId], designator: &Expression) -> bool {
+        let is_reference = |id: VariableId| {
+            matches!(
+                self.model.variables[id].kind,
+                VariableKind::ReferenceAlias | VariableKind::ReferenceParameter
+            )
+        };
+        designator.find_variable().is_some_and(|variable| {
+            self.model.variables[variable].kind != VariableKind::Quantifier
+                && self.model.variables[variable].kind != VariableKind::ValueAlias
+                && (writes.iter())
+                    .any(|&it| it == variable || is_reference(it) || is_reference(variable))
+        })
+    }
+
+    /// Whether `type_id` has a text, in which no name may be hidden by another declaration.
+    fn is_declarable(&self, type_id: TypeId) -> bool {
+        let may_be_hidden = |word: &str| {
+            let texts = self.facts.tokens.iter().map(|&it| self.model.get_text(it));
+            let mut declarations = (texts.tuple_windows())
+                .filter(|&(name, next)| name == word && [":", ",", ":="].contains(&next));
+            (self.model.types.0.iter()).any(|it| it.name.as_deref() == Some(word))
+                && declarations.nth(1).is_some()
+        };
+        (self.format_type(type_id))
+            .is_some_and(|text| !text.split([' ', ';', '[', ']']).any(may_be_hidden))
     }
 
     /// Returns the statements that evaluate `expression` once, and exit if it fails.

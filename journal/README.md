@@ -47,6 +47,7 @@ The third fix to one mechanism starts with a review of its design note.
 | Note | Decision |
 |---|---|
 | [Language](design/language.md) | Rumur's dialect of Murphi, so that another checker can confirm a count |
+| [Modelling mistakes](design/modelling-mistakes.md) | The evaluator reports a missing key or a conflicting `UNCHANGED`, and a speculation stops at one |
 | [Front-end interface](design/front-end-interface.md) | Schedules, replay and validation are written once for both languages |
 | [TLA+ front end](design/tla-front-end.md) | A parser, resolver and reference interpreter that follow TLC's recorded answers |
 | [TLA+ lowering](design/tla-lowering.md) | Layouts are inferred from samples, and evaluations are memoized |

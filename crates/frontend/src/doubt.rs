@@ -31,6 +31,8 @@ pub enum DoubtName {
     Symmetry,
     View,
     ConstrainedLiveness,
+    MissingKey,
+    UnchangedConflict,
 }
 
 impl DoubtName {
@@ -43,6 +45,10 @@ impl DoubtName {
             Self::Symmetry => "the SYMMETRY holds",
             Self::View => "the VIEW hides no violation",
             Self::ConstrainedLiveness => "the constraints hide no liveness violation",
+            Self::MissingKey => "an EXCEPT outside the domain is meant to change nothing",
+            Self::UnchangedConflict => {
+                "an UNCHANGED of a changed variable is meant to exclude the step"
+            }
         }
     }
 }

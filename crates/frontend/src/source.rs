@@ -74,6 +74,16 @@ pub trait SourceModel: Send + Sync {
         true
     }
 
+    /// Whether every path is known to have a continuation that satisfies the fairness conditions.
+    fn is_machine_closed(&self, _stop: &StopFlag) -> bool {
+        true
+    }
+
+    /// Whether the state digest does not distinguish some values, so that different sets of states can share it.
+    fn has_partial_digest(&self) -> bool {
+        false
+    }
+
     /// Whether a state holds the length of the path on which it was reached.
     fn has_level_variable(&self) -> bool {
         false

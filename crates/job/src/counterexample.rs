@@ -196,6 +196,8 @@ impl<'a> Confirmation<'a> {
             checks_liveness: false,
             state_limit: get_interpreter_limit(self.job.model.get_source()),
             search_region: &|_| Ok(RegionAnswer::KnownUnreachable { state_limit }),
+            // The search has applied this condition to a counterexample without a fair loop.
+            is_machine_closed: &|| true,
             exclude_violation: &|| Err("the search has found the violation".to_owned()),
         };
         let report = self.oracle.replay_schedule(&schedule, &options);

@@ -84,6 +84,7 @@ fn run_replay(
         checks_liveness: settings.checks_liveness(),
         state_limit: get_interpreter_limit(model).min(limits.state_limit.unwrap_or(usize::MAX)),
         search_region: &|query| search.answer_query(query),
+        is_machine_closed: &|| model.is_machine_closed(&limits.stop),
         exclude_violation: &|| {
             exclude_violation(spec, model.get_outline(), schedule, limits, lease)
         },

@@ -11,7 +11,8 @@ use fleetcheck_model::{FailureId, Instance, multiply_checksums};
 use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
 use fleetcheck_tla::{Diagnostic, ErrorKind, SearchCounts};
 use fleetcheck_tla_model::{
-    LoweredSpecification, LoweringOptions, SampleCache, is_print_sampled, lower_specification,
+    LoweredSpecification, LoweringOptions, SampleCache, has_partial_digest, is_machine_closed,
+    is_print_sampled, lower_specification,
 };
 
 /// See [`LoweringOptions::warmup_row_count`], and `journal/design/transition-tables.md` for the measurements.
@@ -46,6 +47,14 @@ impl SourceModel for TlaSource {
 
     fn has_sound_equivalence(&self) -> bool {
         !self.has_view() && self.checked.specification.is_provably_symmetric()
+    }
+
+    fn is_machine_closed(&self, stop: &StopFlag) -> bool {
+        is_machine_closed(&self.checked.specification, stop)
+    }
+
+    fn has_partial_digest(&self) -> bool {
+        has_partial_digest(&self.checked.specification.symmetry)
     }
 
     fn has_level_variable(&self) -> bool {

@@ -18,5 +18,6 @@ SortSeq(s, Op(_, _)) == _SortSeq(s, Op)
 RandomElement(S) == _Unsupported("RandomElement")
 Any == _AnySet
 ToString(v) == _ToString(v)
-TLCEval(v) == v
+\* The tuple keeps a disjunction in v from being split into actions.
+TLCEval(v) == <<v>>[1]
 ====

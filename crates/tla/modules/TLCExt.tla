@@ -2,8 +2,9 @@
 LOCAL INSTANCE TLC
 LOCAL INSTANCE Integers
 AssertEq(a, b) == a = b
-TLCNoOp(val) == val
-TLCCache(expression, closure) == expression
+\* The tuples keep a disjunction from being split into actions.
+TLCNoOp(val) == <<val>>[1]
+TLCCache(expression, closure) == <<expression>>[1]
 AssertError(err, exp) == _Unsupported("AssertError")
 TLCGetOrDefault(key, defaultVal) == _Unsupported("TLCGetOrDefault")
 TLCGetAndSet(key, Op(_, _), val, defaultVal) == _Unsupported("TLCGetAndSet")

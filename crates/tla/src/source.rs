@@ -68,6 +68,6 @@ impl Diagnostic {
 /// The start of the file name of a built-in module.
 pub(crate) const BUILTIN_DIRECTORY: &str = "<built-in>/";
 
-pub(crate) fn is_builtin_source(source: &SourceFile) -> bool {
+pub fn is_builtin_source(source: &SourceFile) -> bool {
     source.name.starts_with(BUILTIN_DIRECTORY)
 }

@@ -94,10 +94,11 @@ impl<'a> Decomposer<'a> {
                 {
                     return Err(self.specification.refuse_conjunct(span));
                 }
-                let formula = self.convert_formula(conjunct)?;
+                let mut formula = self.convert_formula(conjunct)?;
                 if !formula.is_liveness_condition() {
                     return Err(self.specification.refuse_conjunct(span));
                 }
+                self.remove_unused_operands(&mut formula);
                 temporal_assumptions.push((span, formula));
             }
         }
@@ -134,7 +135,11 @@ impl<'a> Decomposer<'a> {
                     }
                     parts.actions.push(it);
                 }
-                _ => parts.temporal.push(self.convert_formula(conjunct)?),
+                _ => {
+                    let mut formula = self.convert_formula(conjunct)?;
+                    self.remove_unused_operands(&mut formula);
+                    parts.temporal.push(formula);
+                }
             }
         }
         Ok(parts)
@@ -313,6 +318,35 @@ impl<'a> Decomposer<'a> {
             Builtin::LeadsTo => Always(imply(get(0), Eventually(get(1).into())).into()),
             _ => return Err(unsupported),
         })
+    }
+
+    /// Reduces each junction that a constant operand decides to that operand, since the predicates of the
+    /// others need not have a value. Returns the value of `formula` if that is constant.
+    fn remove_unused_operands(&self, formula: &mut Temporal) -> Option<bool> {
+        let deciding = matches!(formula, Temporal::Or(_));
+        match formula {
+            // An evaluation that reads a variable fails without a state.
+            Temporal::State(predicate) => (self.interpreter)
+                .evaluate_predicate(predicate, None, None)
+                .ok(),
+            Temporal::Action(_) => None,
+            Temporal::Not(operand) => self.remove_unused_operands(operand).map(|value| !value),
+            Temporal::Always(operand) | Temporal::Eventually(operand) => {
+                self.remove_unused_operands(operand)
+            }
+            Temporal::And(operands) | Temporal::Or(operands) => {
+                let values = Vec::from_iter(
+                    operands
+                        .iter_mut()
+                        .map(|it| self.remove_unused_operands(it)),
+                );
+                let Some(index) = values.iter().position(|&it| it == Some(deciding)) else {
+                    return values.iter().all(Option::is_some).then_some(!deciding);
+                };
+                *operands = vec![operands.swap_remove(index)];
+                Some(deciding)
+            }
+        }
     }
 
     /// `operands` are those of `WF` or `SF`.

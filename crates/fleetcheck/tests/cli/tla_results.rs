@@ -2,6 +2,7 @@
 
 use itertools::Itertools;
 
+use crate::dashboard::{CLUSTER, start_cluster};
 use crate::support::Sandbox;
 
 /// `body` begins on line 3 of `Main.tla`.
@@ -465,4 +466,62 @@ fn translator_options_must_follow_the_word_pluscal() {
     let text = include_str!("../fixtures/shared_procedure.tla");
     let text = text.replace("(* --", "(* Other options (wfNext) --");
     assert_edit_is_refused(&text, "Other options", "PlusCal options");
+}
+
+#[test]
+fn replay_does_not_reproduce_a_prefix_that_the_fairness_may_exclude() {
+    let body = r"VARIABLE n
+Init == n = 0
+Next == n < 2 /\ n' \in {n + 1, 3}
+Spec == Init /\ [][Next]_n /\ WF_n(Next)
+Assumed == Spec /\ WF_n(n = 3 /\ n' = 0)
+NeverLost == [](n = 1 => [](n # 3))";
+    let config = "SPECIFICATION Spec PROPERTY NeverLost CHECK_DEADLOCK FALSE";
+    let sandbox = create_sandbox(body, config);
+    sandbox.write_file("Assumed.cfg", config.replace("Spec ", "Assumed "));
+    sandbox.run_command("check Main.tla --schedule-out schedule.json", 1);
+    sandbox.run_command("replay Main.tla schedule.json", 1);
+    sandbox.run_command("check Main.tla --config Assumed.cfg", 0);
+    sandbox.run_command("replay Main.tla schedule.json --config Assumed.cfg", 3);
+}
+
+/// The mistakes on lines 6 and 7 occur in few of its 62,208 states. Those on lines 8 and 9 need a combination of
+/// values that no state has, and the one on line 10 an element that the set lacks.
+const MISTAKES: &str = r"VARIABLES counts, index, limit, keys
+Init == counts = [p \in 1..5 |-> 0] /\ index = 1 /\ limit = 1 /\ keys = {}
+Count == \E p \in 1..5 : counts' = [counts EXCEPT ![p] = (@ + 1) % 6] /\ UNCHANGED <<index, limit, keys>>
+Misspell == (\A p \in 1..5 : counts[p] = 5) /\ counts' = [counts EXCEPT ![6] = 0] /\ UNCHANGED <<index, limit, keys>>
+Conflict == (\A p \in 1..5 : counts[p] = 4) /\ index' = 0 /\ UNCHANGED <<counts, index, limit, keys>>
+Move == index' = (index % 8) + 1 /\ limit' = [[i \in 1..limit |-> 0] EXCEPT ![index] = index'][index] /\ keys' = {index'} \ {1} /\ UNCHANGED counts
+Keep == index' = limit /\ UNCHANGED <<counts, index, limit, keys>>
+Test == {k \in keys : [[i \in {index} |-> 0] EXCEPT ![k] = 1][index] = 0} = {} /\ UNCHANGED <<counts, index, limit, keys>>
+Next == Count \/ Misspell \/ Conflict \/ Move \/ Keep \/ Test";
+
+#[test]
+fn only_the_mistakes_in_reachable_states_are_doubts() {
+    let sandbox = create_sandbox(MISTAKES, "INIT Init NEXT Next");
+    let (_launcher, _) = start_cluster(&sandbox, "--workers 2");
+    for space in ["flat", "sets"] {
+        for options in ["--threads 1", &format!("--full-width {CLUSTER}")] {
+            let arguments = format!("check Main.tla --json --space {space} {options}");
+            let result = sandbox.run_command(&arguments, 3).parse_json();
+            assert_eq!(result["states"], 62_208);
+            let doubts = result["doubts"].as_array().unwrap().iter();
+            let mut doubts = doubts.map(|it| format!("{} {}", it["name"], it["line"]));
+            assert_eq!(
+                doubts.join(", "),
+                r#""missing-key" 6, "unchanged-conflict" 7"#,
+                "{arguments}"
+            );
+        }
+    }
+    sandbox.run_command("check Main.tla --allow missing-key,unchanged-conflict", 0);
+}
+
+/// Known issue: TLC happens to evaluate the conclusion only behind the premise.
+#[test]
+#[should_panic(expected = "is not in the function's domain")]
+fn known_issue_a_conclusion_needs_no_value_if_its_temporal_premise_never_holds() {
+    let body = "VARIABLE n\nInit == n = 0\nNext == n' = n\nTest == [](n = 1) ~> (<<>>[n] = 0)";
+    create_sandbox(body, "INIT Init NEXT Next PROPERTY Test").run_command("check Main.tla", 0);
 }

@@ -76,6 +76,7 @@ pub(crate) fn check_lasso<I: Interpreter>(
     walk: &mut Walk<I>,
     loop_start: usize,
     properties: &[usize],
+    options: &ReplayOptions,
 ) -> Result<Option<String>, Halt> {
     let interpreter = walk.interpreter;
     let lasso = Lasso::new(interpreter, &walk.path.states, loop_start);
@@ -94,6 +95,7 @@ pub(crate) fn check_lasso<I: Interpreter>(
     };
     if loop_start == walk.path.get_length()
         && let Some(finding) = find_violated_prefix(walk, loop_start, &[index])?
+        && (options.is_machine_closed)()
     {
         return walk.record_finding(finding).map(|()| None);
     }
@@ -103,7 +105,14 @@ pub(crate) fn check_lasso<I: Interpreter>(
         let parameters = parameters.map(|binding| format!(", {binding}")).join("");
         let cause = format!("the loop is not fair to {:?}{parameters}", fairness.name);
         return match find_violated_prefix(walk, loop_start, properties)? {
-            Some(finding) => walk.record_finding(finding).map(|()| None),
+            Some(finding) if (options.is_machine_closed)() => {
+                walk.record_finding(finding).map(|()| None)
+            }
+            Some(finding) => Err(Halt::Undecided(format!(
+                "the steps violate {:?}, but {cause}, and the fairness conditions may exclude every other \
+                 continuation too; `check` decides that",
+                finding.violation.property
+            ))),
             None => Ok(Some(cause)),
         };
     }

@@ -80,6 +80,8 @@ pub struct ReplayOptions<'a> {
     /// Shows that no path as long as the schedule has the claimed violation, when the interpreter
     /// cannot try all firings that may take its steps. An error says why it cannot.
     pub exclude_violation: &'a dyn Fn() -> Result<(), String>,
+    /// Whether every path is known to have a fair continuation.
+    pub is_machine_closed: &'a dyn Fn() -> bool,
 }
 
 /// Asks whether `state` leads to the goal of an instance of `Outline::liveness[declaration]`.
@@ -241,7 +243,7 @@ fn run_schedule<I: Interpreter>(
     if options.checks_liveness && walk.other_finding.is_none() {
         let indexes = 0..walk.interpreter.get_properties().len();
         let others = Vec::from_iter(indexes.filter(|&index| !walk.goal.has_property(index)));
-        check_lasso(walk, loop_start, &others)?;
+        check_lasso(walk, loop_start, &others, options)?;
         check_goals(walk, &others, options, result.is_err()).map_err(|halt| {
             match (halt, &result) {
                 (Halt::Undecided(reason), Err(Halt::Blocked(cause))) => Halt::Undecided(format!(
@@ -265,7 +267,7 @@ fn check_claim<I: Interpreter>(
     let indexes = 0..walk.interpreter.get_properties().len();
     let claimed = Vec::from_iter(indexes.filter(|&index| walk.goal.has_property(index)));
     check_deadlock(walk, DeadlockMode::Off)?;
-    let unfairness = check_lasso(walk, loop_start, &claimed)?;
+    let unfairness = check_lasso(walk, loop_start, &claimed, options)?;
     check_goals(walk, &claimed, options, false)?;
     Ok(unfairness)
 }

@@ -7,7 +7,7 @@ pub mod nodes;
 use std::ops::Range;
 use std::sync::Arc;
 
-use fleetcheck_tla::{Binder, Builtin, DefinitionId};
+use fleetcheck_tla::{Binder, Builtin, DefinitionId, Span};
 
 use crate::evaluator::Evaluator;
 use crate::fault::Fallible;
@@ -94,7 +94,8 @@ pub enum NodeKind {
     Except(Code, Vec<Update>),
     /// Indexes [`Routines::functions`].
     Call(usize, Vec<Code>),
-    Unchanged(Vec<usize>),
+    /// The variables, and the source of the `UNCHANGED`, unless they are the subscript of an action.
+    Unchanged(Vec<usize>, Option<Span>),
     /// The negation of `Unchanged`, except that a variable that is not assigned can change.
     Changed(Vec<usize>),
     /// A condition that is false where its operand has an evaluation error. It assigns nothing.
@@ -105,6 +106,8 @@ pub struct Update {
     pub path: Vec<Code>,
     pub old_value: Register,
     pub value: Code,
+    /// The source of the first key.
+    pub span: Span,
 }
 
 /// A recursive operator. Its parameters are its first registers, and are passed by value unless

@@ -16,7 +16,7 @@ pub fn list_operands(kind: &NodeKind) -> Vec<&Code> {
         | NodeKind::Local(_)
         | NodeKind::Variable(_)
         | NodeKind::Primed(_)
-        | NodeKind::Unchanged(_)
+        | NodeKind::Unchanged(..)
         | NodeKind::Changed(_) => Vec::new(),
         NodeKind::Cached(_, body)
         | NodeKind::Deferred(_, body)
@@ -128,7 +128,7 @@ fn derive_facts(kind: &NodeKind) -> Facts {
     let variables = match kind {
         NodeKind::Variable(variable) => std::slice::from_ref(variable),
         _ if PlantedFault::IncompleteMask.is_planted() => &[],
-        NodeKind::Unchanged(variables) | NodeKind::Changed(variables) => variables,
+        NodeKind::Unchanged(variables, _) | NodeKind::Changed(variables) => variables,
         _ => &[],
     };
     for variable in variables {
@@ -143,7 +143,7 @@ fn derive_facts(kind: &NodeKind) -> Facts {
         }
         NodeKind::Variable(_) | NodeKind::Builtin(Builtin::Enabled, _) => (true, false),
         NodeKind::Primed(_)
-        | NodeKind::Unchanged(_)
+        | NodeKind::Unchanged(..)
         | NodeKind::Changed(_)
         | NodeKind::Builtin(Builtin::Compose, _) => (true, true),
         _ => return facts,

@@ -93,7 +93,7 @@ pub(super) fn compile_action_builtin<'a>(
         )?,
         Unchanged => {
             let (old, new) = (compile(0, context)?, compile(0, primed)?);
-            create_unchanged(&mut compiler.store, &old, &new)
+            create_unchanged(&mut compiler.store, &old, &new, Some(expression.span))
         }
         Enabled => {
             let context = get_enabled_context(context, operands);
@@ -135,7 +135,7 @@ pub(super) fn compile_action_builtin<'a>(
         }
         ActionOrStutter => {
             let [action, old, new] = compile_step(compiler, operands, environment, context)?;
-            let subscript = create_unchanged(&mut compiler.store, &old, &new);
+            let subscript = create_unchanged(&mut compiler.store, &old, &new, None);
             // A subscript that cannot be compared is an error only if the action is false.
             let is_stuttering = create_node(NodeKind::Attempt(subscript.clone()));
             create_builtin(Or, [is_stuttering, action, subscript])

@@ -266,6 +266,7 @@ impl<'a> Compiler<'a> {
                     Ok(Update {
                         path: self.compile_list(&update.path, environment, context)?,
                         old_value,
+                        span: update.path[0].span,
                         value: self.compile_expression(&update.value, &inner, context)?,
                     })
                 };

@@ -1,6 +1,6 @@
 //! `UNCHANGED` and the subscripts of actions, which are compared component by component.
 
-use fleetcheck_tla::Builtin;
+use fleetcheck_tla::{Builtin, Span};
 
 use crate::code::nodes::{create_builtin, create_node, remove_caches};
 use crate::code::{Code, NodeKind};
@@ -58,11 +58,11 @@ fn list_components(store: &mut Store, old: &Code, new: &Code) -> Vec<Component> 
     components
 }
 
-/// Creates `UNCHANGED` of an expression, which is given without and with a prime.
-pub fn create_unchanged(store: &mut Store, old: &Code, new: &Code) -> Code {
+/// Creates `UNCHANGED` of an expression, which is given without and with a prime. A subscript has no `span`.
+pub fn create_unchanged(store: &mut Store, old: &Code, new: &Code, span: Option<Span>) -> Code {
     let components = list_components(store, old, new).into_iter();
     let mut conjuncts = Vec::from_iter(components.map(|component| match component {
-        Component::Variables(variables) => create_node(NodeKind::Unchanged(variables)),
+        Component::Variables(variables) => create_node(NodeKind::Unchanged(variables, span)),
         Component::Expression(pair) => create_builtin(Builtin::Equal, pair),
     }));
     match conjuncts.len() {
@@ -93,7 +93,10 @@ pub fn create_changed(store: &mut Store, old: &Code, new: &Code) -> Code {
                         .map(|&it| create_node(NodeKind::Primed(it)));
                     checks.extend(primed.map(|it| create_check(&it)));
                 }
-                create_builtin(Builtin::Not, [create_node(NodeKind::Unchanged(variables))])
+                create_builtin(
+                    Builtin::Not,
+                    [create_node(NodeKind::Unchanged(variables, None))],
+                )
             }
             Component::Expression(pair) => {
                 checks.extend(pair.iter().map(create_check));

@@ -90,3 +90,8 @@ pub fn list_markings(generators: &[Value]) -> Vec<Marking> {
     };
     images.iter().map(create_marking).collect()
 }
+
+/// Whether two of the values that `generators` permute are hashed under one name.
+pub fn has_partial_digest(generators: &[Value]) -> bool {
+    !list_markings(generators)[0].values().all_unique()
+}

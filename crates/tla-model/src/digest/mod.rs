@@ -5,7 +5,7 @@
 //! over the slots of any layout. Model values that the `SYMMETRY` exchanges are hashed under the names of
 //! a [marking](crate::digest::markings), even if the search does not use the symmetry.
 
-mod markings;
+pub mod markings;
 
 use std::sync::OnceLock;
 

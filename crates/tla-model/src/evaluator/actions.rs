@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use fleetcheck_tla::{Binder, Builtin};
+use fleetcheck_tla::{Binder, Builtin, Span};
 
 use super::Evaluator;
 use super::application::{apply_keys, enter_item};
@@ -11,6 +11,7 @@ use super::binders::evaluate_first_bound;
 use super::branches::{confirm, run_action_branches, run_branch, run_branches, test_nested};
 use super::calls::{call_action, run_in_registers};
 use super::guards::{GuardMode, evaluate_guard};
+use super::mistakes::Mistake;
 use super::universal::Universal;
 use super::validation::evaluate_validated;
 use crate::code::{Code, Node, NodeKind};
@@ -256,6 +257,7 @@ fn assign_variable(
 fn keep_variables(
     evaluator: &mut Evaluator,
     variables: &[usize],
+    span: Option<Span>,
     rest: &Continuation,
 ) -> Fallible<()> {
     let Some((&variable, others)) = variables.split_first() else {
@@ -267,9 +269,12 @@ fn keep_variables(
     if new == Value::NONE {
         evaluator.primed[variable] = old;
     } else if !crate::lazy::test_equality(&mut evaluator.reader, new, old)? {
-        return Ok(());
+        return match span.filter(|_| rest.is_exhaustive) {
+            Some(span) => evaluator.record_mistake(Mistake::ChangedVariable(span, variable)),
+            None => Ok(()),
+        };
     }
-    let result = keep_variables(evaluator, others, rest);
+    let result = keep_variables(evaluator, others, span, rest);
     evaluator.primed[variable] = new;
     result
 }
@@ -359,7 +364,9 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
                 result => result?,
             }
         }
-        NodeKind::Unchanged(variables) => return keep_variables(evaluator, variables, rest),
+        NodeKind::Unchanged(variables, span) => {
+            return keep_variables(evaluator, variables, *span, rest);
+        }
         NodeKind::Binder(Binder::Exists, bounds, body) => {
             let register = &bounds[0].0;
             let set = evaluate_first_bound(evaluator, bounds)?;

@@ -3,6 +3,7 @@
 use fleetcheck_tla::{Binder, Builtin};
 use smallvec::SmallVec;
 
+use super::binders::evaluate_domain;
 use super::handlers::apply_update;
 use super::validation::{evaluate_validated, validate_set};
 use super::{Evaluator, calls, membership};
@@ -120,12 +121,12 @@ fn apply_pointwise(
 
 /// Runs `visit` on the node of the item of `function` at `keys`, which may be an infinite set. Fails with
 /// `fault` unless constructors lead to that node.
-pub(super) fn enter_applied_item(
+pub(super) fn enter_applied_item<T>(
     evaluator: &mut Evaluator,
     (function, keys): (&Node, &[Value]),
     fault: Fault,
-    visit: &dyn Fn(&mut Evaluator, &Node) -> Fallible<bool>,
-) -> Fallible<bool> {
+    visit: &dyn Fn(&mut Evaluator, &Node) -> Fallible<T>,
+) -> Fallible<T> {
     let descend = |evaluator: &mut Evaluator, item: &Node, keys: &[Value]| match keys {
         [] => visit(evaluator, item),
         _ => enter_applied_item(evaluator, (item, keys), fault, visit),
@@ -133,6 +134,54 @@ pub(super) fn enter_applied_item(
     calls::enter_reference(evaluator, function, |it, body| descend(it, body, keys))
         .or_else(|| enter_item(evaluator, function, keys, &descend))
         .unwrap_or(Err(fault))
+}
+
+/// Evaluates `DOMAIN function`. As in TLC, a function constructor needs no values if an application selects it,
+/// which `is_selected` tells.
+#[inline(always)]
+pub(super) fn evaluate_keys(
+    evaluator: &mut Evaluator,
+    function: &Node,
+    is_selected: bool,
+) -> Fallible<Value> {
+    match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(function)) {
+        Err(Fault::Evaluation) => evaluate_partial_keys(evaluator, function, is_selected),
+        result => projection::get_keys(&mut evaluator.reader, result?),
+    }
+}
+
+/// As [`evaluate_keys`], for a `function` that has no value as a whole. The result is not lazy.
+#[cold]
+fn evaluate_partial_keys(
+    evaluator: &mut Evaluator,
+    function: &Node,
+    is_selected: bool,
+) -> Fallible<Value> {
+    let descend = |evaluator: &mut Evaluator, inner: &Node, is_selected| {
+        let keys = grow_stack(|| evaluate_keys(evaluator, inner, is_selected))?;
+        evaluator.reader.force_value(keys)
+    };
+    match &function.kind {
+        NodeKind::Binder(Binder::Function, bounds, _) if is_selected => {
+            evaluate_domain(evaluator, bounds)
+        }
+        NodeKind::Record(domain, _) if is_selected => {
+            check_item(evaluator, function).map(|()| *domain)
+        }
+        NodeKind::Builtin(Builtin::Apply, _) => enter_applied_item(
+            evaluator,
+            (function, &[]),
+            Fault::Evaluation,
+            &|it, item| descend(it, item, true),
+        ),
+        _ => match evaluator.find_inner_node(function)? {
+            Some(inner) => descend(evaluator, inner, is_selected),
+            None => calls::enter_reference(evaluator, function, |it, body| {
+                descend(it, body, is_selected)
+            })
+            .unwrap_or(Err(Fault::Evaluation)),
+        },
+    }
 }
 
 /// Moves one step from `function` towards the node of its item at `keys`. Returns `None` if

@@ -3,6 +3,7 @@
 use fleetcheck_tla::Builtin;
 
 use super::application::apply_function;
+use super::mistakes::Mistake;
 use super::summaries::{is_summary, read_summary};
 use super::validation::evaluate_validated;
 use super::{Evaluator, binders, builtins, calls};
@@ -95,7 +96,7 @@ pub fn select_handler(kind: &NodeKind) -> Handler {
             evaluator.count_step()?;
             calls::call_function(evaluator, *function, arguments)
         }),
-        Unchanged(_) => create_handler!(evaluator, Unchanged(variables) => {
+        Unchanged(..) => create_handler!(evaluator, Unchanged(variables, _) => {
             require(variables.iter().all(|&variable| evaluator.primed[variable] != Value::NONE))?;
             test_change(evaluator, variables).map(|is_changed| Value::from_boolean(!is_changed))
         }),
@@ -162,7 +163,9 @@ pub(super) fn apply_update(
         let key = evaluator.evaluate(key)?;
         let old_item = projection::find_item(&mut evaluator.reader, function, key)?;
         if old_item == Value::NONE {
-            return Ok(function);
+            return evaluator
+                .record_mistake(Mistake::MissingKey(update.span))
+                .map(|()| function);
         }
         let item = apply_update(evaluator, old_item, update, depth + 1)?;
         return projection::add_edit(&mut evaluator.reader, function, key, item);
@@ -170,7 +173,10 @@ pub(super) fn apply_update(
     let (function, domain) = evaluator.reader.open_function(function)?;
     let key = evaluator.evaluate(key)?;
     let Some(index) = evaluator.get_store().find_element(domain, key) else {
-        return sets::check_absent(evaluator.get_store(), key, domain).map(|()| function);
+        sets::check_absent(evaluator.get_store(), key, domain)?;
+        return evaluator
+            .record_mistake(Mistake::MissingKey(update.span))
+            .map(|()| function);
     };
     let item = apply_update(
         evaluator,

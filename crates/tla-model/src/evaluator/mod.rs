@@ -11,6 +11,7 @@ mod filters;
 mod guards;
 mod handlers;
 mod membership;
+mod mistakes;
 mod paths;
 pub mod predicates;
 mod set_operators;
@@ -22,7 +23,8 @@ mod validation;
 
 pub use asymmetries::Asymmetries;
 pub use handlers::select_handler;
-pub use speculation::OptimizationSet;
+pub use mistakes::MistakeLog;
+pub use speculation::{BudgetPurpose, OptimizationSet};
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -57,6 +59,7 @@ pub struct Evaluator {
     /// The same for the number of cells of the decision trees.
     pub cell_limit: usize,
     pub asymmetries: Asymmetries,
+    pub mistakes: MistakeLog,
     /// Those of the current tree. An evaluation that adds one fails, and invalidates that tree.
     pub disabled_optimizations: OptimizationSet,
     budget: Option<Budget>,
@@ -104,6 +107,7 @@ impl Evaluator {
             element_allowance: None,
             cell_limit: usize::MAX,
             asymmetries: Asymmetries::default(),
+            mistakes: MistakeLog::default(),
             disabled_optimizations: OptimizationSet::default(),
             budget: None,
             next_poll: 0,

@@ -43,15 +43,27 @@ impl OptimizationSet {
 pub(super) struct Budget {
     step_limit: u64,
     depth_limit: usize,
+    purpose: BudgetPurpose,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum BudgetPurpose {
+    /// A random walk, whose trees no search uses.
+    Walk,
+    /// An evaluation in a state that may be unreachable.
+    HypotheticalState,
+    /// See [`Evaluator::run_speculation`].
+    Optimization,
 }
 
 impl Evaluator {
     /// Limits evaluation to `max_work` nodes and elements, until [`Self::end_budget`].
-    pub fn begin_budget(&mut self, max_work: u64) {
+    pub fn begin_budget(&mut self, max_work: u64, purpose: BudgetPurpose) {
         assert!(self.budget.is_none(), "budgets do not nest");
         self.budget = Some(Budget {
             step_limit: self.step_count + max_work,
             depth_limit: MAX_CALL_DEPTH.min(self.calls.get_depth() + MAX_BOUNDED_CALL_DEPTH),
+            purpose,
         });
     }
 
@@ -94,6 +106,22 @@ impl Evaluator {
         Err(Fault::Stopped)
     }
 
+    /// Fails unless the current budget is that of a walk, so that the search repeats the evaluation where the
+    /// specification asks for it.
+    pub(super) fn abandon_speculation(&mut self) -> Fallible<()> {
+        let Some(budget) = self
+            .budget
+            .as_mut()
+            .filter(|it| it.purpose != BudgetPurpose::Walk)
+        else {
+            return Ok(());
+        };
+        if budget.purpose == BudgetPurpose::Optimization {
+            budget.step_limit = 0;
+        }
+        Err(Fault::Stopped)
+    }
+
     /// Runs `body` within a budget. Returns `None` if the caller must do without `optimization`.
     pub(super) fn run_speculation<T>(
         &mut self,
@@ -106,7 +134,7 @@ impl Evaluator {
         if self.budget.is_some() {
             return Some(self.attempt_evaluation(body));
         }
-        self.begin_budget(MAX_SPECULATION_WORK);
+        self.begin_budget(MAX_SPECULATION_WORK, BudgetPurpose::Optimization);
         let result = self.attempt_evaluation(body);
         if self.end_budget() && matches!(result, Err(Fault::Stopped)) {
             self.reader.recorder.is_recording().then_some(())?;

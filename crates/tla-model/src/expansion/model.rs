@@ -11,6 +11,7 @@ use fleetcheck_model::{
 
 use super::machine::Machine;
 use crate::digest::Digest;
+use crate::evaluator::BudgetPurpose;
 use crate::learning::TreeLearner;
 
 /// The limit on the caches of an expander that has no memory account.
@@ -81,6 +82,10 @@ impl Model for TlaModel {
             self.template.runner.clone(),
             seeds,
         )))
+    }
+
+    fn list_learned_remarks(&self) -> Vec<String> {
+        self.template.runner.evaluator.mistakes.list_remarks()
     }
 
     fn count_expander_bytes(&self) -> usize {
@@ -312,7 +317,7 @@ impl Expander for TlaExpander {
         }
         self.limit_caches();
         let evaluator = &mut self.get_machine().runner.evaluator;
-        evaluator.begin_budget(max_work);
+        evaluator.begin_budget(max_work, BudgetPurpose::Walk);
         self.budget = Some(evaluator.step_count..evaluator.step_count + max_work);
     }
 
@@ -328,6 +333,8 @@ impl Expander for TlaExpander {
         if let Some(machine) = &mut self.machine {
             (self.remarks).append(&mut machine.runner.evaluator.asymmetries.remarks);
             self.remarks.append(&mut machine.runner.remarks);
+            self.remarks
+                .extend(machine.runner.evaluator.mistakes.take_remarks());
         }
         std::mem::take(&mut self.remarks)
     }

@@ -8,6 +8,7 @@ use std::ops::Range;
 use itertools::Itertools;
 
 use super::export::FieldTable;
+use crate::evaluator::BudgetPurpose;
 use crate::fault::grow_stack;
 use crate::memo::{Stop, TreeNode};
 use crate::tasks::TaskRunner;
@@ -99,7 +100,7 @@ impl Walk<'_> {
             return Ok(());
         }
         (self.evaluated_states).extend(&reader.inputs.words[..reader.get_layout().word_count]);
-        evaluator.begin_budget(MAX_EVALUATION_WORK);
+        evaluator.begin_budget(MAX_EVALUATION_WORK, BudgetPurpose::HypotheticalState);
         // The tree records the outcome.
         let _ = self.runner.extend_tree(self.rule);
         let evaluator = &mut self.runner.evaluator;

@@ -219,6 +219,17 @@ pub fn is_print_sampled(specification: &Specification, stop: &Arc<AtomicBool>) -
     })
 }
 
+/// Whether every path is known to have a fair continuation, because each fair action consists of actions of `Next`.
+pub fn is_machine_closed(specification: &Specification, stop: &Arc<AtomicBool>) -> bool {
+    let options = SystemOptions {
+        checks_liveness: true,
+        uses_symmetry: false,
+    };
+    (specification.behavior.as_ref())
+        .and_then(|behavior| compile_system(specification, behavior, options, stop).ok())
+        .is_some_and(|(system, _)| system.temporal.is_machine_closed)
+}
+
 /// A configuration that only checks assumptions has no states.
 fn create_empty_behavior() -> fleetcheck_tla::Behavior {
     let kind = fleetcheck_tla::ExprKind::Constant(fleetcheck_tla::Value::Bool(false));

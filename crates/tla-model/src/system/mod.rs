@@ -14,7 +14,7 @@ use crate::code::nodes::{create_builtin, create_node, remove_caches};
 use crate::code::{Closure, Code, NodeKind, Rule};
 use crate::compiler::Compiler;
 use crate::evaluator::Asymmetries;
-use crate::evaluator::Evaluator;
+use crate::evaluator::{Evaluator, MistakeLog};
 use crate::temporal::{TemporalChecks, compile_temporal_checks};
 use crate::value::{Group, MAX_GROUP_ORDER, Value, import_value};
 use handlers::{split_guarded_handlers, split_handlers};
@@ -114,6 +114,7 @@ pub fn compile_system(
         system.constraints.append(&mut system.view_checks);
     }
     let mut evaluator = Evaluator::new(compiler.routines, compiler.store, stop.clone());
+    evaluator.mistakes = MistakeLog::new(specification);
     evaluator.asymmetries = Asymmetries::new(
         specification,
         evaluator.get_store(),
@@ -177,7 +178,7 @@ fn test_narrow_action_first(property: &Code) -> Code {
         ),
         NodeKind::Builtin(Builtin::Or, operands)
             if let [stutter, action, subscript] = &operands[..]
-                && let (NodeKind::Attempt(_), NodeKind::Unchanged(variables)) =
+                && let (NodeKind::Attempt(_), NodeKind::Unchanged(variables, _)) =
                     (&stutter.kind, &subscript.kind)
                 && 3 * action.facts.variable_mask.count_ones() as usize <= variables.len() =>
         {

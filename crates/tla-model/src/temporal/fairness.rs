@@ -137,7 +137,7 @@ impl FairAction {
         };
         let mut disjuncts = vec![
             create_attempt(discard_result(part)),
-            create_attempt(create_node(NodeKind::Unchanged(variables.clone()))),
+            create_attempt(create_node(NodeKind::Unchanged(variables.clone(), None))),
             create_attempt(discard_result(self.taken.clone())),
         ];
         for constraint in &specification.constraints {
@@ -172,15 +172,14 @@ impl TemporalChecks {
                 rules_by_signature.entry(signature).or_default().push(rule);
             }
         }
-        // Then every path can be continued fairly, if the constraints are ignored.
-        let mut is_machine_closed = !self.has_assumptions;
+        self.is_machine_closed = !self.has_assumptions;
         let mut comparisons = Vec::new();
         for action in actions {
             let parts = split_action(action.action);
             let find_rules =
                 |part: &Rule| rules_by_signature.get(&writer.write_closure(&part.action)?);
             let own_rules = parts.iter().map(find_rules).collect::<Option<Vec<_>>>();
-            is_machine_closed &= own_rules.is_some() && !action.is_instantiated;
+            self.is_machine_closed &= own_rules.is_some() && !action.is_instantiated;
             let mut fairness = Fairness {
                 instance: Instance {
                     name: action.name,
@@ -226,11 +225,11 @@ impl TemporalChecks {
         for (rule, variables) in comparisons.into_iter().unique() {
             rules[rule].action.code = add_comparison(&rules[rule].action.code, &variables);
         }
-        if is_machine_closed && (!has_constraints || self.fairness.is_empty()) {
+        if self.is_machine_closed && (!has_constraints || self.fairness.is_empty()) {
             (self.queries).retain(|query| query.kind != QueryKind::FairnessWitness);
         }
         for query in &mut self.queries {
-            if query.kind == QueryKind::FinitePrefix && !is_machine_closed {
+            if query.kind == QueryKind::FinitePrefix && !self.is_machine_closed {
                 query.kind = QueryKind::Lasso;
             }
         }

@@ -118,7 +118,7 @@ impl EffectAnalyzer {
             NodeKind::Case(arms, other) => {
                 self.combine_parts(action, arms.iter().map(|arm| &arm.1).chain(other), false)
             }
-            NodeKind::Unchanged(variables) => ActionEffects {
+            NodeKind::Unchanged(variables, _) => ActionEffects {
                 written_mask: compute_mask(variables),
                 ..ActionEffects::default()
             },

@@ -32,6 +32,8 @@ pub struct TemporalChecks {
     pub fairness: Vec<Fairness>,
     /// `Instance::declaration` indexes `Specification::temporal_properties`.
     pub queries: Vec<CycleQuery>,
+    /// Every path can be continued fairly, if the constraints are ignored.
+    pub is_machine_closed: bool,
     /// Until [`Self::resolve_fairness`] turns them into `fairness`.
     fair_actions: Vec<FairAction>,
     has_assumptions: bool,

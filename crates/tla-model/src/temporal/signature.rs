@@ -183,7 +183,7 @@ impl SignatureWriter {
                 self.write_list(arguments)?;
                 Token::Number(*function)
             }
-            NodeKind::Unchanged(variables) | NodeKind::Changed(variables) => {
+            NodeKind::Unchanged(variables, _) | NodeKind::Changed(variables) => {
                 self.tokens
                     .extend(variables.iter().copied().map(Token::Number));
                 Token::Number(variables.len())

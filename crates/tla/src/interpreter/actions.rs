@@ -210,6 +210,10 @@ fn solve_item(
     environment: Environment,
     proceed: Continuation,
 ) -> Option<Result<bool>> {
+    // The item of a primed function is a condition, as a primed predicate is.
+    if let ExprKind::Builtin(Builtin::Prime, _) = function.kind {
+        return None;
+    }
     enter_item(
         function,
         keys,

@@ -100,6 +100,7 @@ pub fn find_false_part(
         {
             whole
         }
+        ExprKind::Builtin(Builtin::Prime, _) => whole,
         kind => {
             let mut part = enter_selection(formula, environment, descend).unwrap_or(Ok(whole))?;
             if let ExprKind::Call(id, arguments) = kind

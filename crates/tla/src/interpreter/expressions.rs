@@ -9,7 +9,7 @@ use super::binders::evaluate_binder;
 use super::enabled::{is_enabled, is_step_possible};
 use super::environment::{Frame, Operator, Referent, find_local};
 use super::evaluator::Environment;
-use super::functions::{apply_lazily, find_recursive_domain};
+use super::functions::{apply_lazily, evaluate_domain, find_recursive_domain};
 use super::sets::{contains_all, contains_value, is_finite_set, select_elements};
 use super::text::{evaluate_message, format_expression, print_message};
 use crate::{
@@ -245,10 +245,9 @@ fn evaluate_builtin(
         (Builtin::Intersection | Builtin::Difference, [left, right]) => {
             return select_elements(builtin, left, right, environment);
         }
-        (Builtin::Domain, [function])
-            if let Some(domain) = find_recursive_domain(function, environment) =>
-        {
-            return domain;
+        (Builtin::Domain, [function]) => {
+            return find_recursive_domain(function, environment)
+                .unwrap_or_else(|| evaluate_domain(function, false, environment));
         }
         (Builtin::IsFiniteSet, [set]) => is_finite_set(set, environment)?,
         (Builtin::Apply, [function, key]) => {

@@ -94,12 +94,53 @@ pub fn find_recursive_bounds<'a>(
 /// Returns the domain of `function` if that names a recursive function definition, whose items may use it.
 pub fn find_recursive_domain(function: &Expr, environment: Environment) -> Option<Result<Value>> {
     let (bounds, inner) = find_recursive_bounds(function, environment)?;
-    Some(evaluate_bounds(bounds, inner).and_then(|sets| {
-        match &Vec::from_iter(sets.into_iter().map(Value::Set))[..] {
-            [set] => Ok(set.clone()),
-            sets => inner.evaluator.apply_builtin(Builtin::Product, sets),
+    Some(multiply_bounds(bounds, inner))
+}
+
+fn multiply_bounds(bounds: &[Bound], environment: Environment) -> Result<Value> {
+    let sets = evaluate_bounds(bounds, environment)?;
+    match &Vec::from_iter(sets.into_iter().map(Value::Set))[..] {
+        [set] => Ok(set.clone()),
+        sets => environment.evaluator.apply_builtin(Builtin::Product, sets),
+    }
+}
+
+/// `DOMAIN function`. As in TLC, a function constructor needs no values if an application selects it, which
+/// `is_selected` tells.
+pub fn evaluate_domain(
+    function: &Expr,
+    is_selected: bool,
+    environment: Environment,
+) -> Result<Value> {
+    let evaluator = environment.evaluator;
+    let error = match evaluate(function, environment) {
+        Ok(value) => return evaluator.apply_builtin(Builtin::Domain, &[value]),
+        Err(error) if error.is_limit() => return Err(error),
+        Err(error) => error,
+    };
+    let keys = match &function.kind {
+        ExprKind::Binder(Binder::Function, bounds, _) if is_selected => {
+            return multiply_bounds(bounds, environment);
         }
-    }))
+        ExprKind::Record(fields) if is_selected => {
+            Vec::from_iter(fields.iter().map(|(name, _)| Value::String(name.clone())))
+        }
+        ExprKind::Builtin(Builtin::Tuple, items) if is_selected => {
+            Vec::from_iter((1..=items.len() as i32).map(Value::Int))
+        }
+        _ => {
+            return enter_applied_item(function, environment, &|it, inner| {
+                evaluate_domain(it, true, inner)
+            })
+            .or_else(|| {
+                enter_selection(function, environment, |it, inner| {
+                    evaluate_domain(it, is_selected, inner)
+                })
+            })
+            .unwrap_or(Err(error));
+        }
+    };
+    check_item(function, environment).map(|()| Value::create_set(keys))
 }
 
 /// Whether the whole value of `function` is kept for further applications.
@@ -122,17 +163,17 @@ fn is_cached(function: &Expr, environment: Environment) -> bool {
 
 /// Runs `visit` on the expression that `application` selects, if constructors lead to one. So the item of
 /// a function or record may be an infinite set.
-pub fn enter_applied_item(
+pub fn enter_applied_item<T>(
     application: &Expr,
     environment: Environment,
-    visit: &dyn Fn(&Expr, Environment) -> Result<bool>,
-) -> Option<Result<bool>> {
-    fn descend(
+    visit: &dyn Fn(&Expr, Environment) -> Result<T>,
+) -> Option<Result<T>> {
+    fn descend<T>(
         function: &Expr,
         keys: &[Value],
         environment: Environment,
-        visit: &dyn Fn(&Expr, Environment) -> Result<bool>,
-    ) -> Result<Option<bool>> {
+        visit: &dyn Fn(&Expr, Environment) -> Result<T>,
+    ) -> Result<Option<T>> {
         let visit_item = &mut |item: &Expr, keys: &[Value], inner: Environment| {
             inner.evaluator.run_nested(item.span, || match keys {
                 [] => visit(item, inner).map(Some),

@@ -96,6 +96,10 @@ pub fn enter_selection<T>(
     let selected = match &expression.kind {
         ExprKind::Builtin(Builtin::If, operands) => select_branch(operands, environment),
         ExprKind::Case(arms, other) => select_arm(arms, other, environment),
+        ExprKind::Builtin(Builtin::Prime, operands) => {
+            let primed = environment.context.prime();
+            return Some(visit(&operands[0], environment.with_context(&primed)));
+        }
         ExprKind::Builtin(Builtin::Domain, operands)
             if let Some(([bound], inner)) = find_recursive_bounds(&operands[0], environment) =>
         {

@@ -116,7 +116,13 @@ impl LayeredSpace {
             statistics: Statistics {
                 rule_weights: statistics.rule_counts.into_iter().map(Weight).collect(),
                 covers: statistics.covers,
-                ..Statistics::default()
+                remarks: (self
+                    .compiled
+                    .problem
+                    .model
+                    .list_learned_remarks()
+                    .into_iter())
+                .collect(),
             },
             ..Findings::default()
         })

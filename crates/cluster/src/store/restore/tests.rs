@@ -130,7 +130,7 @@ impl TestLog {
 #[test]
 fn a_restore_loses_nothing_and_no_handle_or_id_changes_its_run() {
     let mut alias_count = 0;
-    for seed in 0..12 {
+    for seed in 0..24 {
         let (mut rng, directory) = (Rng::with_seed(seed), tempfile::tempdir().unwrap());
         let mut logs = [(); 3].map(|()| TestLog::replay(&[]));
         let (mut backups, mut handles) = (Vec::<PathBuf>::new(), Vec::<RunHandle>::new());

@@ -50,6 +50,9 @@ The third fix to one mechanism starts with a review of its design note.
 | [Modelling mistakes](design/modelling-mistakes.md) | The evaluator reports a missing key or a conflicting `UNCHANGED`, and a speculation stops at one |
 | [Front-end interface](design/front-end-interface.md) | Schedules, replay and validation are written once for both languages |
 | [TLA+ front end](design/tla-front-end.md) | A parser, resolver and reference interpreter that follow TLC's recorded answers |
+| [Constant values](design/constant-values.md) | The client decides what a bare word means, and an input without effect is a doubt |
+| [Java operators](design/java-operators.md) | Every published community definition is recognized, and any other is not silent |
+| [Environment variables](design/environment-variables.md) | `IOEnv` has only the variables that an analysis finds named |
 | [TLA+ lowering](design/tla-lowering.md) | Layouts are inferred from samples, and evaluations are memoized |
 | [TLA+ evaluation](design/tla-evaluation.md) | Both evaluators share one definition of errors and laziness |
 | [Transition tables](design/transition-tables.md) | Tables over batches of rows answer before the decision trees |

@@ -37,6 +37,8 @@ fn check_specification(input: &[u8]) -> String {
         }),
         modules: &[],
         constants: &BTreeMap::new(),
+        environment: &BTreeMap::new(),
+        java_operators: &[],
     };
     let stop = &StopFlag::default();
     let result = std::thread::scope(|scope| {

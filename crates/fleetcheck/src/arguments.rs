@@ -86,7 +86,7 @@ fn list_allow_names() -> impl Iterator<Item = &'static str> {
 }
 
 impl AllowArguments {
-    fn parse_names(&self) -> Result<BTreeSet<DoubtName>> {
+    pub fn parse_names(&self) -> Result<BTreeSet<DoubtName>> {
         let parse_name = |name: &String| match name.parse() {
             Ok(name) => Ok(vec![name]),
             Err(_) if name == "all" => Ok(DoubtName::ALL.to_vec()),
@@ -171,8 +171,14 @@ pub struct LogArguments {
 impl RunArguments {
     /// Reads the model file and creates the specification of the run.
     pub fn create_spec(&self) -> Result<RunSpec> {
+        let mut spec = self.create_spec_without_constants()?;
+        spec.assign_constants(&self.constants)?;
+        Ok(spec)
+    }
+
+    /// The caller calls [`RunSpec::assign_constants`].
+    pub fn create_spec_without_constants(&self) -> Result<RunSpec> {
         let mut spec = self.model.create_spec()?;
-        spec.constants = self.constants.iter().cloned().collect();
         spec.options = RunOptions {
             por: self.por,
             search: self.search,

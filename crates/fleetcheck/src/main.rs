@@ -8,6 +8,7 @@ mod dashboard;
 mod exit;
 mod file_replacement;
 mod files;
+mod java_operators;
 mod kept_files;
 mod model_files;
 mod output;

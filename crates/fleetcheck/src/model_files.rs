@@ -8,6 +8,7 @@ use fleetcheck_job::{RunResult, RunSpec, SourceFile, collect_imports, find_modul
 
 use crate::exit::CommandError;
 use crate::files::{expand_lossy_path, read_text_file};
+use crate::java_operators::find_java_operators;
 
 /// The files of a model.
 #[derive(Args, Clone, Debug, Default)]
@@ -116,8 +117,15 @@ impl ModelArguments {
             let source = path.as_deref().map(read_source).transpose();
             source.map_err(|error| format!("{error:#}"))
         };
-        spec.modules = collect_imports(root, find_module)
+        let imports = collect_imports(root, find_module)
             .map_err(|error| CommandError::Invalid(error.report))?;
+        let directories = self
+            .path
+            .parent()
+            .into_iter()
+            .chain(self.libraries.iter().map(PathBuf::as_path));
+        spec.java_operators = find_java_operators(directories, &imports.written_operators)?;
+        spec.modules = imports.files;
         Ok(spec)
     }
 }
@@ -132,7 +140,7 @@ pub fn list_model_paths(spec: &RunSpec) -> impl Iterator<Item = &Path> {
     others.chain([&spec.file_name]).map(Path::new)
 }
 
-/// As [`list_model_paths`], for a saved run. A result does not name the imported modules, so every
+/// As [`list_model_paths`], for a saved run. A result of 0.3.0 does not name its imports, so every
 /// module in the directories that were searched counts. So do those of `outputs` that may be sources.
 /// The caller validates `outputs` first: `missing/../model.m` resolves only once that has created `missing`.
 pub fn list_source_paths<'a>(

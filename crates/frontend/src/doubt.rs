@@ -28,6 +28,8 @@ const REMARK_PREFIX: &str = "doubt: ";
 #[strum(serialize_all = "kebab-case")]
 pub enum DoubtName {
     StaleTranslation,
+    IneffectiveInput,
+    JavaOperator,
     Symmetry,
     View,
     ConstrainedLiveness,
@@ -42,6 +44,8 @@ impl DoubtName {
     pub fn describe_assumption(self) -> &'static str {
         match self {
             Self::StaleTranslation => "the PlusCal translation is the intended one",
+            Self::IneffectiveInput => "the constants have the intended effect",
+            Self::JavaOperator => "the operators that TLC runs in Java have the intended values",
             Self::Symmetry => "the SYMMETRY holds",
             Self::View => "the VIEW hides no violation",
             Self::ConstrainedLiveness => "the constraints hide no liveness violation",

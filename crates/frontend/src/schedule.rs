@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use fleetcheck_model::DeadlockMode;
 use serde::{Deserialize, Serialize};
 
-use crate::StopFlag;
+use crate::{Environment, StopFlag};
 
 /// The version of the schedule format that this checker reads and writes.
 pub(crate) const SCHEDULE_VERSION: u32 = 1;
@@ -21,6 +21,8 @@ pub struct Schedule {
     pub version: u32,
     /// The overrides of `const` declarations, as source text.
     pub constants: BTreeMap<String, String>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub environment: Environment,
     /// The lines of the TLA+ configuration. Schedules of version 0.1.0 lack them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub config: Option<Vec<String>>,

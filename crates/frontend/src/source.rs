@@ -20,6 +20,18 @@ pub struct SourceFile {
     pub text: String,
 }
 
+/// The environment variables that a model names, with their values if they are set.
+pub type Environment = BTreeMap<String, Option<String>>;
+
+/// An operator of a TLA+ module that the project's own Java code may implement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JavaOperator {
+    pub module: String,
+    pub operator: String,
+    /// The path of the class, source or archive. It appears in diagnostics and is never opened.
+    pub file: String,
+}
+
 /// All input of a front end.
 #[derive(Clone, Copy, Debug)]
 pub struct Sources<'a> {
@@ -31,6 +43,8 @@ pub struct Sources<'a> {
     pub modules: &'a [SourceFile],
     /// The `--const` overrides, as source text.
     pub constants: &'a BTreeMap<String, String>,
+    pub environment: &'a Environment,
+    pub java_operators: &'a [JavaOperator],
     /// The name after `--witness`, which in TLA+ may be that of any state predicate.
     pub witness: Option<&'a str>,
 }

@@ -240,6 +240,7 @@ impl<'a> Confirmation<'a> {
         Ok(Schedule {
             witness: spec.options.witness.clone().filter(|_| needs_witness),
             constants: spec.constants.clone(),
+            environment: spec.environment.clone(),
             config: (spec.config.as_ref())
                 .map(|config| split_lines(&config.text).map(str::to_owned).collect()),
             deadlock: spec.options.deadlock,

@@ -1,20 +1,13 @@
 //! Selects the front end of a model.
 
-use fleetcheck_frontend::{Oracle, Outline, SourceModel, Sources, StopFlag};
+use fleetcheck_frontend::{Oracle, Outline, SourceModel, StopFlag};
 use fleetcheck_tla::frontend::CheckedSpecification;
 
 use crate::tla::TlaSource;
 use crate::{JobError, RunSpec, check_format_version};
 
 fn load_source(spec: &RunSpec, stop: &StopFlag) -> Result<Box<dyn SourceModel>, JobError> {
-    let sources = Sources {
-        file_name: &spec.file_name,
-        text: &spec.model_text,
-        config: spec.config.as_ref(),
-        modules: &spec.modules,
-        constants: &spec.constants,
-        witness: spec.options.witness.as_deref(),
-    };
+    let sources = spec.get_sources();
     Ok(match spec.config {
         Some(_) => {
             let mut checked = CheckedSpecification::load(&sources, stop)?;

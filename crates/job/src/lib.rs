@@ -13,6 +13,7 @@ mod error;
 mod execution;
 mod finish;
 mod incomplete;
+mod inputs;
 mod job;
 mod language;
 mod prefix_search;
@@ -35,10 +36,10 @@ pub use error::*;
 pub use execution::Execution;
 pub use fleetcheck_frontend::escape_controls;
 pub use fleetcheck_frontend::{
-    Binding, Candidate, Change, Doubt, DoubtName, ElementChanges, Explanation, Itf, PropertyKind,
-    ReplayReport, ReplayStatus, RuleGroup, Schedule, Selector, SourceError, SourceFile, StopFlag,
-    TraceStep, ValidationError, ValidationOptions, ValidationReport, ValidationStatus, Value,
-    Violation, list_states,
+    Binding, Candidate, Change, Doubt, DoubtName, ElementChanges, Environment, Explanation, Itf,
+    JavaOperator, PropertyKind, ReplayReport, ReplayStatus, RuleGroup, Schedule, Selector,
+    SourceError, SourceFile, StopFlag, TraceStep, ValidationError, ValidationOptions,
+    ValidationReport, ValidationStatus, Value, Violation, list_states,
 };
 pub use fleetcheck_simulation::{DEFAULT_MAX_DEPTH, WalkOptions, WalkStrategy};
 pub use fleetcheck_tla::{collect_imports, find_module_path};

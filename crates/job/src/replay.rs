@@ -35,8 +35,8 @@ pub struct ReplayLimits {
     pub stop: StopFlag,
 }
 
-/// Replays `schedule` on the model of `spec`, with the constants of the schedule. The options of
-/// the schedule apply where `spec` has none.
+/// Replays `schedule` on the model of `spec`, with the constants and the environment of the schedule. The
+/// options of the schedule apply where `spec` has none.
 pub fn replay_schedule(
     spec: &RunSpec,
     schedule: &Schedule,
@@ -44,6 +44,12 @@ pub fn replay_schedule(
 ) -> Result<ReplayReport, JobError> {
     let spec = &RunSpec {
         constants: schedule.constants.clone(),
+        environment: (spec
+            .environment
+            .clone()
+            .into_iter()
+            .chain(schedule.environment.clone()))
+        .collect(),
         options: RunOptions {
             deadlock: spec.options.deadlock.or(schedule.deadlock),
             skip_liveness: spec.options.skip_liveness || schedule.skip_liveness,

@@ -80,13 +80,15 @@ pub struct RunResult {
     /// The `--library` directories.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub libraries: Vec<String>,
-    /// The module and the configuration of a TLA+ specification, each with the SHA-256 of its text.
+    /// The module, the configuration and the imported files of a TLA+ specification, each with the SHA-256 of its text.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub source_hashes: Vec<(String, String)>,
     /// SHA-256 of all source texts, in hexadecimal.
     pub model_hash: String,
     /// The overrides of `const` declarations.
     pub constants: BTreeMap<String, String>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub environment: crate::Environment,
     pub bounds: Bounds,
     pub reductions: Reductions,
     pub deadlock: DeadlockMode,
@@ -281,6 +283,7 @@ impl RunResult {
             source_hashes: spec.compute_source_hashes(),
             model_hash: spec.compute_model_hash(),
             constants: spec.constants.clone(),
+            environment: spec.environment.clone(),
             bounds: Bounds {
                 max_depth: spec.options.max_depth,
                 ..Bounds::default()

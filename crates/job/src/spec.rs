@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use fleetcheck_engine::{DeadlockMode, SearchOrder, Tuning};
-use fleetcheck_frontend::{DoubtName, SourceFile};
+use fleetcheck_frontend::{DoubtName, Environment, JavaOperator, SourceFile};
 use fleetcheck_simulation::WalkOptions;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -30,6 +30,12 @@ pub struct RunSpec {
     pub libraries: Vec<String>,
     /// Overrides of `const` declarations; the values are source text.
     pub constants: BTreeMap<String, String>,
+    /// The client has read these variables for `IOEnv`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub environment: Environment,
+    /// The client has found Java code for these operators.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub java_operators: Vec<JavaOperator>,
     pub options: RunOptions,
     pub adjustments: Adjustments,
 }
@@ -146,6 +152,8 @@ impl RunSpec {
             modules: Vec::new(),
             libraries: Vec::new(),
             constants: BTreeMap::new(),
+            environment: Environment::new(),
+            java_operators: Vec::new(),
             options: RunOptions::default(),
             adjustments: Adjustments::default(),
         }
@@ -196,7 +204,7 @@ impl RunSpec {
         std::iter::once(self.model_text.as_str()).chain(others.map(|file| file.text.as_str()))
     }
 
-    /// Returns the names and the SHA-256 hashes of a TLA+ module and of its configuration.
+    /// Returns the names and the SHA-256 hashes of a TLA+ module, of its configuration and of its imports.
     pub fn compute_source_hashes(&self) -> Vec<(String, String)> {
         let files = self.config.iter().flat_map(|config| {
             [
@@ -204,7 +212,7 @@ impl RunSpec {
                 (&config.name, &config.text),
             ]
         });
-        files
+        (files.chain(self.modules.iter().map(|it| (&it.name, &it.text))))
             .map(|(name, text)| (name.clone(), hex::encode(Sha256::digest(text))))
             .collect()
     }
@@ -228,6 +236,7 @@ impl RunSpec {
             CHECKER_VERSION,
             self.compute_model_hash(),
             &self.constants,
+            &self.environment,
             Adjustments {
                 announcement: None,
                 ..self.adjustments.clone()

@@ -41,6 +41,8 @@ fn load_text(text: &str) -> MurphiModel {
         config: None,
         modules: &[],
         constants: &BTreeMap::new(),
+        environment: &BTreeMap::new(),
+        java_operators: &[],
     };
     load_model(&sources).unwrap_or_else(|error| panic!("{error}"))
 }

@@ -1,25 +1,24 @@
-//! Recognizes the definitions of the community modules, so that a project's own module with such a name
-//! keeps its meaning.
+//! Recognizes the published definitions of the community modules, so that an edited one is noticed, and a
+//! project's own module with such a name keeps its meaning.
 
-use std::collections::BTreeSet;
+use std::collections::HashMap;
 
 use crate::modules::ParsedModule;
-use crate::syntax::ast::{Definition, Unit};
+use crate::syntax::ast::Definition;
 use crate::syntax::lexer::{Token, TokenKind};
 use crate::{SourceFile, Span};
 
 const CHECKSUMS: &str = include_str!("../modules/community/checksums.txt");
 
-fn list_definitions(module: &ParsedModule) -> impl Iterator<Item = &Definition> {
-    module.syntax.units.iter().filter_map(|unit| match unit {
-        Unit::Definition(definition) => Some(definition),
-        _ => None,
-    })
-}
-
-fn get_tokens(module: &ParsedModule, span: Span) -> &[Token] {
-    let find_index = |offset| module.tokens.partition_point(|it| it.span.start < offset);
-    &module.tokens[find_index(span.start)..find_index(span.end)]
+/// How a definition in a file with the name of a community module relates to that module.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Recognition {
+    /// A published version has its tokens, or it is recognized by its name alone.
+    Published,
+    /// TLC implements the operator in Java, and most other definitions of the file are published.
+    Edited,
+    /// TLC implements the operator in Java, but the file is the project's own.
+    Unrelated,
 }
 
 fn get_text<'a>(token: &Token, sources: &'a [SourceFile]) -> &'a str {
@@ -30,50 +29,61 @@ fn get_text<'a>(token: &Token, sources: &'a [SourceFile]) -> &'a str {
     }
 }
 
-/// Whether `definition` of `module` is in scope at the byte `offset`. Otherwise its name there is a local one.
-fn is_in_scope(module: &ParsedModule, definition: &Definition, offset: u32) -> bool {
-    let is_declaration = |unit: &Unit| matches!(unit, Unit::Recursive(operators) if operators.iter().any(|it| it.name.text == definition.name.text));
-    definition.span.start < offset || module.syntax.units.iter().any(is_declaration)
-}
-
-/// Returns the CRC-32 of the tokens of `operator`, and of the definitions in `module` that it names,
-/// directly or not.
-fn compute_checksum(module: &ParsedModule, operator: &str, sources: &[SourceFile]) -> u32 {
-    let find_definition = |name: &str| list_definitions(module).find(|it| it.name.text == name);
-    let mut pending = Vec::from_iter(find_definition(operator));
-    let (mut visited, mut hasher) = (BTreeSet::from([operator]), crc32fast::Hasher::new());
-    while let Some(definition) = pending.pop() {
-        for token in get_tokens(module, definition.span) {
-            let text = get_text(token, sources);
-            hasher.update(text.as_bytes());
-            hasher.update(b" ");
-            let callee =
-                find_definition(text).filter(|it| is_in_scope(module, it, token.span.start));
-            pending.extend(callee.filter(|_| visited.insert(text)));
-        }
-    }
-    hasher.finalize()
-}
-
-/// Lists the operators of `file` that `builtin`, the override of its name, replaces: those that it
-/// refuses, and those that `file` defines as the version in [`CHECKSUMS`] does.
-pub(crate) fn list_replaced_operators(
-    file: &ParsedModule,
-    builtin: &ParsedModule,
+/// Returns the CRC-32 of the tokens of `definition`, in hexadecimal.
+fn compute_checksum(
+    module: &ParsedModule,
+    definition: &Definition,
     sources: &[SourceFile],
-) -> Vec<String> {
-    let is_replaced = |definition: &&Definition| {
-        let (module, operator) = (&file.syntax.name.text, &definition.name.text);
-        let checksum = format!("{:08x}", compute_checksum(file, operator, sources));
-        let prefix = format!("{module} {operator} ");
-        let is_refused = (get_tokens(builtin, definition.span).iter())
-            .any(|token| get_text(token, sources) == "_Unsupported");
-        is_refused
-            || (CHECKSUMS.lines().filter_map(|it| it.strip_prefix(&prefix)))
-                .any(|expected| expected == checksum || expected == "*")
+) -> String {
+    let mut hasher = crc32fast::Hasher::new();
+    for token in module.get_tokens(definition.span) {
+        hasher.update(get_text(token, sources).as_bytes());
+        hasher.update(b" ");
+    }
+    format!("{:08x}", hasher.finalize())
+}
+
+/// Classifies the definitions of `file` by their span. `builtin` is the override of its name, if it has one.
+/// An unpublished definition that TLC evaluates as written has no entry.
+pub(crate) fn recognize_definitions(
+    file: &ParsedModule,
+    builtin: Option<&ParsedModule>,
+    sources: &[SourceFile],
+) -> HashMap<Span, Recognition> {
+    let prefix = format!("{} ", file.syntax.name.text);
+    let lines = CHECKSUMS.lines().filter_map(|it| it.strip_prefix(&prefix));
+    let checksums = HashMap::<_, _>::from_iter(lines.filter_map(|it| it.split_once(' ')));
+    let find_native = |definition: &Definition| {
+        builtin?.list_definitions().find(|it| {
+            !it.is_local
+                && it.name.text == definition.name.text
+                && it.get_signature() == definition.get_signature()
+        })
     };
-    (list_definitions(builtin).filter(|it| !it.is_local))
-        .filter(is_replaced)
-        .map(|it| it.name.text.clone())
-        .collect()
+    let is_published = |definition: &&Definition| {
+        let is_refused = builtin
+            .zip(find_native(definition))
+            .is_some_and(|(builtin, native)| {
+                (builtin.get_tokens(native.span).iter())
+                    .any(|it| get_text(it, sources) == "_Unsupported")
+            });
+        is_refused
+            || checksums
+                .get(definition.name.text.as_str())
+                .is_some_and(|&expected| {
+                    expected == "*"
+                        || expected.contains(&compute_checksum(file, definition, sources))
+                })
+    };
+    let (published, others): (Vec<_>, Vec<_>) = file.list_definitions().partition(is_published);
+    let unpublished = match published.len() >= others.len() {
+        true => Recognition::Edited,
+        false => Recognition::Unrelated,
+    };
+    let natives = others.into_iter().filter(|it| find_native(it).is_some());
+    (published
+        .into_iter()
+        .map(|it| (it.span, Recognition::Published)))
+    .chain(natives.map(|it| (it.span, unpublished)))
+    .collect()
 }

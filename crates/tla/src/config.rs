@@ -61,8 +61,8 @@ pub(crate) struct Override {
     pub name: Name,
     pub module: Option<Name>,
     pub replacement: Replacement,
-    /// TLC ignores a value for an unknown name, but `--const` does not.
-    pub is_required: bool,
+    /// From `--const`.
+    pub is_option: bool,
 }
 
 #[derive(Debug)]
@@ -121,7 +121,10 @@ pub(crate) fn parse_config(text: &str, file: u32, symbols: &mut SymbolTable) -> 
             "POSTCONDITION" | "POSTCONDITIONS" => config.postconditions.extend(names),
             "CHECK_DEADLOCK" => match names.as_slice() {
                 [value] if matches!(value.text.as_str(), "TRUE" | "FALSE") => {
-                    config.check_deadlock = Some(value.text == "TRUE");
+                    let is_checked = value.text == "TRUE";
+                    if config.check_deadlock.replace(is_checked) == Some(!is_checked) {
+                        report_misuse("one value, but the configuration gives it both")?;
+                    }
                 }
                 _ => report_misuse("`TRUE` or `FALSE`")?,
             },
@@ -130,9 +133,10 @@ pub(crate) fn parse_config(text: &str, file: u32, symbols: &mut SymbolTable) -> 
     }
 }
 
-/// Parses all of `text` as the right side of `name = value`.
+/// Parses all of `text` as the right side of `name = value`. `@` may precede a model value.
 pub(crate) fn parse_constant(text: &str, file: u32, symbols: &mut SymbolTable) -> Result<Value> {
-    let tokens = tokenize_text(text, file)?;
+    let mut tokens = tokenize_text(text, file)?;
+    tokens.retain(|token| token.kind != TokenKind::Symbol("@"));
     let cursor = &mut Cursor::new(&tokens);
     // A suite file spells its Booleans in lower case.
     if let Ok(value) = text.parse() {
@@ -202,7 +206,7 @@ fn parse_override(cursor: &mut Cursor, symbols: &mut SymbolTable) -> Result<Over
         return Ok(Override {
             name,
             module: None,
-            is_required: false,
+            is_option: false,
             replacement,
         });
     }
@@ -223,7 +227,7 @@ fn parse_override(cursor: &mut Cursor, symbols: &mut SymbolTable) -> Result<Over
     Ok(Override {
         name,
         module,
-        is_required: !is_value,
+        is_option: false,
         replacement,
     })
 }

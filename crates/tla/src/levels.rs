@@ -3,8 +3,7 @@
 use std::collections::HashMap;
 
 use crate::limits::grow_stack;
-use crate::resolve::is_recursive;
-use crate::rewrite::substitute_locals;
+use crate::rewrite::{is_recursive, substitute_locals};
 use crate::{Builtin, Definition, Expr, ExprKind, Level, LocalId};
 
 /// Sets the level of every definition.

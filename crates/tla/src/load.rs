@@ -3,22 +3,29 @@
 pub(crate) mod compositions;
 mod recursive_functions;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use fleetcheck_frontend::{SourceExcerpt, StopFlag, render_diagnostic};
+use fleetcheck_frontend::{
+    Environment, JavaOperator, SourceExcerpt, Sources, StopFlag, render_diagnostic,
+};
+use itertools::Itertools;
 
 use self::compositions::mark_kept_variables;
 use self::recursive_functions::mark_recursive_functions;
 use crate::checks::apply_config;
-use crate::config::{Config, Override, Replacement, parse_config, parse_constant};
+use crate::config::{
+    Config, Override, Replacement, normalize_booleans, parse_config, parse_constant,
+};
+use crate::constants::disambiguate_constants;
+use crate::environment::{bind_environment, collect_environment_names};
 use crate::field_names::check_field_names;
 use crate::level_rules::check_levels;
 use crate::levels::{assign_level, assign_levels};
-use crate::modules::{ModuleFinder, ModuleSet};
+use crate::modules::{ModuleFinder, ModuleSet, is_standard_module};
 use crate::pluscal::check_translations;
-use crate::resolve::{Formulas, is_recursive, resolve_modules};
-use crate::rewrite::{find_alias, inline_aliases};
+use crate::resolve::{Formulas, resolve_modules};
+use crate::rewrite::{find_alias, inline_aliases, is_recursive};
 use crate::search_values::{
     assign_level_under_enabled, assign_level_variable, check_constants, check_postconditions,
     declare_level,
@@ -49,24 +56,112 @@ impl Specification {
     }
 }
 
-/// `constants` maps names to values in the syntax of the configuration, whose entries they replace.
-/// `witness` names a state predicate. Does not evaluate assumptions.
+/// What selects the meaning of a specification, apart from its files.
+#[derive(Clone, Debug, Default)]
+pub struct Inputs {
+    /// Maps names to values in the syntax of the configuration, whose entries they replace.
+    pub constants: BTreeMap<String, String>,
+    /// Names a state predicate.
+    pub witness: Option<String>,
+    pub environment: Environment,
+    pub java_operators: Vec<JavaOperator>,
+}
+
+/// Does not evaluate assumptions.
 pub fn load_specification(
     root: SourceFile,
     config: SourceFile,
-    constants: &BTreeMap<String, String>,
-    witness: Option<&str>,
+    inputs: &Inputs,
     find_module: &mut ModuleFinder,
     stop: &StopFlag,
 ) -> std::result::Result<Specification, TlaError> {
+    read_files(vec![root, config], |specification| {
+        fill_specification(specification, inputs, find_module, stop)
+    })
+}
+
+/// As [`load_specification`], with the modules of `sources`.
+pub(crate) fn load_sources(
+    sources: &Sources,
+    stop: &StopFlag,
+) -> std::result::Result<Specification, TlaError> {
+    read_sources(sources, |specification, inputs, find_module| {
+        fill_specification(specification, inputs, find_module, stop)
+    })
+}
+
+/// Returns the constants of `sources` as a user has typed them in the syntax of the configuration, where
+/// every bare word is a model value.
+pub fn read_constants(
+    sources: &Sources,
+) -> std::result::Result<BTreeMap<String, String>, TlaError> {
+    read_sources(sources, |specification, _, find_module| {
+        let config = read_config(specification, &BTreeMap::new())?;
+        let module_set = ModuleSet::load(specification, find_module)?;
+        disambiguate_constants(sources.constants, &config, &module_set)
+    })
+}
+
+/// Lists the environment variables that `sources` can read through `IOEnv`.
+pub fn list_environment_names(
+    sources: &Sources,
+    stop: &StopFlag,
+) -> std::result::Result<BTreeSet<String>, TlaError> {
+    if !sources.modules.iter().any(|it| it.text.contains("IOEnv"))
+        && !sources.text.contains("IOEnv")
+    {
+        return Ok(BTreeSet::new());
+    }
+    read_sources(sources, |specification, inputs, find_module| {
+        let (_, formulas) = resolve_specification(specification, inputs, find_module)?;
+        assign_levels(&mut specification.definitions);
+        let formulas = formulas
+            .iter()
+            .sorted_by_key(|(name, _)| *name)
+            .map(|(_, it)| it);
+        let assumptions = specification.assumptions.iter().map(|it| &it.formula);
+        collect_environment_names(specification, formulas.chain(assumptions), stop)
+    })
+}
+
+/// Calls `read` with a specification that has only `sources`, and renders its error.
+fn read_files<T>(
+    sources: Vec<SourceFile>,
+    read: impl FnOnce(&mut Specification) -> Result<T>,
+) -> std::result::Result<T, TlaError> {
     let mut specification = Specification {
-        sources: vec![root, config],
+        sources,
         ..Specification::default()
     };
-    match fill_specification(&mut specification, constants, witness, find_module, stop) {
-        Ok(()) => Ok(specification),
-        Err(diagnostic) => Err(specification.render_diagnostic(&diagnostic)),
-    }
+    read(&mut specification).map_err(|diagnostic| specification.render_diagnostic(&diagnostic))
+}
+
+fn read_sources<T>(
+    sources: &Sources,
+    read: impl FnOnce(&mut Specification, &Inputs, &mut ModuleFinder) -> Result<T>,
+) -> std::result::Result<T, TlaError> {
+    let root = SourceFile {
+        name: sources.file_name.to_owned(),
+        text: sources.text.to_owned(),
+    };
+    let config = sources.config.cloned().unwrap_or_default();
+    let inputs = Inputs {
+        constants: normalize_booleans(sources.constants, &config.text),
+        witness: sources.witness.map(str::to_owned),
+        environment: sources.environment.clone(),
+        java_operators: sources.java_operators.to_vec(),
+    };
+    let find_module = &mut |name: &str| {
+        let has_name = |file: &&SourceFile| {
+            Path::new(&file.name)
+                .file_stem()
+                .is_some_and(|it| it == name)
+        };
+        Ok(sources.modules.iter().find(has_name).cloned())
+    };
+    read_files(vec![root, config], |specification| {
+        read(specification, &inputs, find_module)
+    })
 }
 
 /// Imported modules are searched beside `root`, and then in `libraries`.
@@ -92,8 +187,7 @@ pub fn load_files(
     load_specification(
         read_input(root)?,
         read_input(config)?,
-        &BTreeMap::new(),
-        None,
+        &Inputs::default(),
         find_module,
         &StopFlag::default(),
     )
@@ -109,39 +203,60 @@ pub fn find_module_path(name: &str, root: &Path, libraries: &[PathBuf]) -> Optio
     paths.find(|path| path.is_file())
 }
 
-/// Returns the files that `root` imports, directly or not, except for the built-in ones.
+/// What a root module imports, directly or not.
+pub struct Imports {
+    /// All files except for the root and the built-in ones.
+    pub files: Vec<SourceFile>,
+    /// By module, including the root, the operators that are evaluated as written whatever their text.
+    pub written_operators: BTreeMap<String, Vec<String>>,
+}
+
 pub fn collect_imports(
     root: SourceFile,
     find_module: &mut ModuleFinder,
-) -> std::result::Result<Vec<SourceFile>, TlaError> {
-    let mut specification = Specification {
-        sources: vec![root],
-        ..Specification::default()
-    };
-    ModuleSet::load(&mut specification, find_module)
-        .map_err(|diagnostic| specification.render_diagnostic(&diagnostic))?;
-    let imports = specification.sources.into_iter().skip(1);
-    Ok(imports
-        .filter(|source| !is_builtin_source(source))
-        .collect())
+) -> std::result::Result<Imports, TlaError> {
+    read_files(vec![root], |specification| {
+        let module_set = ModuleSet::load(specification, find_module)?;
+        let modules = (module_set.modules.iter()).filter(|(name, _)| !is_standard_module(name));
+        let written_operators = modules.map(|(name, parsed)| {
+            let operators = parsed.list_definitions().map(|it| it.name.text.clone());
+            let written = operators.filter(|it| !module_set.is_community_operator(name, it));
+            (name.clone(), written.collect())
+        });
+        let files = specification.sources[1..].iter();
+        Ok(Imports {
+            files: files.filter(|it| !is_builtin_source(it)).cloned().collect(),
+            written_operators: written_operators.collect(),
+        })
+    })
 }
 
-fn fill_specification(
+/// Fills the variables, definitions and assumptions of `specification`.
+fn resolve_specification(
     specification: &mut Specification,
-    constants: &BTreeMap<String, String>,
-    witness: Option<&str>,
+    inputs: &Inputs,
     find_module: &mut ModuleFinder,
-    stop: &StopFlag,
-) -> Result<()> {
-    let mut config = read_config(specification, constants)?;
-    config.witness = witness.map(|name| Name {
+) -> Result<(Config, Formulas)> {
+    let mut config = read_config(specification, &inputs.constants)?;
+    config.witness = inputs.witness.as_ref().map(|name| Name {
         text: name.to_owned(),
         span: add_option_source(&mut specification.sources, "--witness".to_owned(), name),
     });
     let module_set = ModuleSet::load(specification, find_module)?;
     specification.name = module_set.root_name.clone();
-    let mut formulas = resolve_modules(specification, &module_set, &config)?;
+    let formulas = resolve_modules(specification, &module_set, &config, &inputs.java_operators)?;
     mark_recursive_functions(&mut specification.definitions);
+    Ok((config, formulas))
+}
+
+fn fill_specification(
+    specification: &mut Specification,
+    inputs: &Inputs,
+    find_module: &mut ModuleFinder,
+    stop: &StopFlag,
+) -> Result<Specification> {
+    let (config, mut formulas) = resolve_specification(specification, inputs, find_module)?;
+    bind_environment(specification, &inputs.environment);
     simplify_definitions(specification, &mut formulas);
     check_constants(specification)?;
     let has_level = declare_level(specification, &config, &formulas);
@@ -159,7 +274,8 @@ fn fill_specification(
     if has_level {
         assign_level_variable(specification)?;
     }
-    check_postconditions(specification)
+    check_postconditions(specification)?;
+    Ok(std::mem::take(specification))
 }
 
 /// Adds the value of a command-line option as a source file, and returns its span.
@@ -197,7 +313,7 @@ fn read_config(
             },
             module: None,
             replacement: Replacement::Value(value),
-            is_required: true,
+            is_option: true,
         });
     }
     Ok(config)

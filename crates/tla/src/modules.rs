@@ -3,12 +3,14 @@
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
-use crate::community::list_replaced_operators;
+use itertools::Itertools;
+
+use crate::community::{Recognition, recognize_definitions};
 use crate::library::{
     BuiltinModule, COMMUNITY_OVERRIDES, HELPER_MODULES, PREDEFINED_SYMBOLS, STANDARD_MODULES,
 };
 use crate::source::BUILTIN_DIRECTORY;
-use crate::syntax::ast::{Module, Name, Unit};
+use crate::syntax::ast::{Definition, Module, Name, Unit};
 use crate::syntax::lexer::{Token, TokenKind, tokenize_modules};
 use crate::syntax::{Cursor, parse_module};
 use crate::{Diagnostic, Result, SourceFile, Span, Specification};
@@ -24,7 +26,7 @@ pub(crate) struct ParsedModule {
     pub is_builtin: bool,
     pub tokens: Vec<Token>,
     /// The string literals, in the order in which TLC ranks them.
-    strings: Vec<String>,
+    pub strings: Vec<String>,
 }
 
 /// A module that another one names.
@@ -40,8 +42,8 @@ pub(crate) struct ModuleSet {
     /// The native operators, by the name of the module whose definitions they replace. These modules
     /// import only each other, so neither a file nor the configuration changes them.
     pub overrides: HashMap<&'static str, ParsedModule>,
-    /// By community module, the operators of its file that its override replaces.
-    replaced_operators: HashMap<&'static str, Vec<String>>,
+    /// The definitions of the files with the name of a community module, by their span.
+    pub recognitions: HashMap<Span, Recognition>,
     /// The modules that follow the first one of a file. One is imported only if no file and no
     /// standard module has its name.
     trailing_modules: HashMap<String, ParsedModule>,
@@ -73,12 +75,14 @@ impl ModuleSet {
                 set.add_override(specification, builtin)?;
             }
         }
-        for BuiltinModule { name, .. } in COMMUNITY_OVERRIDES {
-            if let Some(file) = set.modules.get(*name) {
-                let operators =
-                    list_replaced_operators(file, &set.overrides[name], &specification.sources);
-                set.replaced_operators.insert(name, operators);
-            }
+        for (name, file) in set
+            .modules
+            .iter()
+            .filter(|(name, _)| !is_standard_module(name))
+        {
+            let builtin = (set.overrides.get(name.as_str()))
+                .filter(|_| COMMUNITY_OVERRIDES.iter().any(|it| it.name == name));
+            (set.recognitions).extend(recognize_definitions(file, builtin, &specification.sources));
         }
         Ok(set)
     }
@@ -91,11 +95,42 @@ impl ModuleSet {
         }
     }
 
-    /// Whether `operator` of the override of `module` may replace a definition in a file of that name.
-    pub fn is_replacement(&self, module: &str, operator: &str) -> bool {
-        STANDARD_MODULES.iter().any(|it| it.name == module)
-            || (self.replaced_operators.get(module))
-                .is_some_and(|it| it.iter().any(|it| it == operator))
+    /// Lists the modules that are neither standard nor community modules, the root first and then by name.
+    pub fn list_project_modules(&self) -> impl Iterator<Item = &ParsedModule> {
+        let is_library = |parsed: &ParsedModule| {
+            is_standard_module(&parsed.syntax.name.text)
+                || (parsed.list_definitions()).all(|it| self.recognitions.contains_key(&it.span))
+                    && parsed.list_definitions().next().is_some()
+        };
+        (self.modules.iter().filter(move |(_, it)| !is_library(it)))
+            .sorted_by_key(|(name, _)| (**name != self.root_name, *name))
+            .map(|(_, parsed)| parsed)
+    }
+
+    /// Returns the name of the top-level module that contains `span`.
+    pub fn get_module_name(&self, span: Span) -> &str {
+        let names =
+            (self.modules.values().chain(self.overrides.values())).map(|it| &it.syntax.name);
+        let preceding = names.filter(|it| it.span.file == span.file && it.span.start <= span.start);
+        preceding
+            .max_by_key(|it| it.span.start)
+            .map_or("", |it| &it.text)
+    }
+
+    /// Whether the community modules implement `operator` of the imported `module` in Java.
+    pub fn is_community_operator(&self, module: &str, operator: &str) -> bool {
+        // The built-in `&`, `|` and `^^` stand for the local operators that they call.
+        module == "Bitwise" && matches!(operator, "And" | "Or" | "Xor")
+            || (self
+                .overrides
+                .get(module)
+                .into_iter()
+                .flat_map(ParsedModule::list_definitions))
+            .any(|it| !it.is_local && it.name.text == operator)
+    }
+
+    pub fn is_in_standard_module(&self, span: Span) -> bool {
+        is_standard_module(self.get_module_name(span))
     }
 
     pub fn is_in_override(&self, span: Span) -> bool {
@@ -256,6 +291,29 @@ impl ModuleSet {
 }
 
 impl ParsedModule {
+    pub fn list_definitions(&self) -> impl Iterator<Item = &Definition> {
+        self.syntax.units.iter().filter_map(|unit| match unit {
+            Unit::Definition(definition) => Some(definition),
+            _ => None,
+        })
+    }
+
+    /// Lists the names of the module's own constants, variables and definitions.
+    pub fn list_declared_names(&self) -> impl Iterator<Item = &str> {
+        let names = self.syntax.units.iter().flat_map(|unit| match unit {
+            Unit::Constants(constants) => constants.iter().map(|it| &it.name).collect(),
+            Unit::Variables(names) => names.iter().collect(),
+            Unit::Definition(definition) => vec![&definition.name],
+            _ => Vec::new(),
+        });
+        names.map(|name| name.text.as_str())
+    }
+
+    pub fn get_tokens(&self, span: Span) -> &[Token] {
+        let find_index = |offset| self.tokens.partition_point(|it| it.span.start < offset);
+        &self.tokens[find_index(span.start)..find_index(span.end)]
+    }
+
     /// Lists the extended and then the instantiated modules, except for submodules.
     fn list_imports(&self) -> Vec<Import> {
         let (mut extended, mut submodule_names) = (Vec::new(), Vec::new());
@@ -296,6 +354,10 @@ fn check_root_name(source: &SourceFile, name: &Name) -> Result<()> {
         stem.display()
     );
     Err(Diagnostic::invalid(name.span, message))
+}
+
+pub(crate) fn is_standard_module(name: &str) -> bool {
+    STANDARD_MODULES.iter().any(|it| it.name == name)
 }
 
 fn list_builtin_modules() -> impl Iterator<Item = &'static BuiltinModule> {

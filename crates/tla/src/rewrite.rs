@@ -1,9 +1,10 @@
 //! Transformations and analyses of resolved expressions.
 
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use crate::limits::grow_stack;
-use crate::{Builtin, Definition, Expr, ExprKind, LocalId, Pattern, Span};
+use crate::{Builtin, Definition, DefinitionId, Expr, ExprKind, LocalId, Pattern, Span};
 
 /// Replaces each of `locals` by the corresponding one of `replacements`. The locals that `expression`
 /// binds get new ids, so none captures a local of a replacement or of another copy of `expression`.
@@ -12,6 +13,42 @@ pub fn substitute_locals(expression: &Expr, locals: &[LocalId], replacements: &[
     rename_bound_locals(&mut result, &mut Vec::new());
     substitute_in_place(&mut result, locals, replacements);
     result
+}
+
+/// Returns the definitions that `roots` call, directly or not.
+pub(crate) fn list_callees<'a>(
+    definitions: &'a [Definition],
+    roots: impl IntoIterator<Item = &'a Expr>,
+) -> HashSet<DefinitionId> {
+    let (mut pending, mut callees) = (Vec::from_iter(roots), HashSet::new());
+    while let Some(node) = pending.pop() {
+        if let ExprKind::Call(callee, _) = node.kind
+            && callees.insert(callee)
+        {
+            pending.push(&definitions[callee].body);
+        }
+        node.visit_children(|child| pending.push(child));
+    }
+    callees
+}
+
+/// Whether definition `id` calls itself, which an override can cause without `RECURSIVE`.
+pub(crate) fn is_recursive(definitions: &[Definition], id: DefinitionId) -> bool {
+    list_callees(definitions, [&definitions[id].body]).contains(&id)
+}
+
+/// Whether `expression` uses a local that it does not bind.
+pub(crate) fn has_free_locals(expression: &Expr) -> bool {
+    let (mut renamed, mut locals) = (expression.clone(), HashSet::new());
+    rename_bound_locals(&mut renamed, &mut Vec::new());
+    let mut pending = vec![expression];
+    while let Some(node) = pending.pop() {
+        if let ExprKind::Local(local, _) = node.kind {
+            locals.insert(local);
+        }
+        node.visit_children(|child| pending.push(child));
+    }
+    renamed.contains_node(&|it| matches!(it.kind, ExprKind::Local(id, _) if locals.contains(&id)))
 }
 
 /// Lists the locals that the node `kind` binds.

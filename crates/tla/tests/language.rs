@@ -1,6 +1,6 @@
 //! The meaning of specifications, and the errors in them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use fleetcheck_tla::{
@@ -40,8 +40,7 @@ fn load_body(body: &str, config: &str) -> Result<Specification, TlaError> {
     load_specification(
         create_file("Main", body),
         config,
-        &BTreeMap::new(),
-        None,
+        &Default::default(),
         find_module,
         &Default::default(),
     )

@@ -71,6 +71,9 @@ pub fn run_replay(arguments: &ReplayArguments) -> Result<ExitStatus> {
         text: lines.join("\n"),
     });
     let mut spec = arguments.model.create_spec_with_config(saved_config)?;
+    // An edited model may name variables that the schedule lacks.
+    spec.constants.clone_from(&schedule.constants);
+    spec.read_environment()?;
     spec.options.deadlock = arguments.deadlock;
     spec.options.skip_liveness = arguments.skip_liveness;
     spec.options.thread_count = arguments.resources.thread_count;

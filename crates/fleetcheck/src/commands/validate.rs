@@ -14,7 +14,7 @@ use fleetcheck_job::{
 use indicatif::HumanCount;
 use itertools::Itertools;
 
-use crate::arguments::{create_count_parser, parse_assignment};
+use crate::arguments::{AllowArguments, create_count_parser, parse_assignment};
 use crate::console::print_value;
 use crate::exit::{CommandError, ExitStatus};
 use crate::model_files::ModelArguments;
@@ -49,6 +49,8 @@ pub struct ValidateArguments {
     /// The most states to keep after a line
     #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = create_count_parser(u32::MAX.into()))]
     max_states: usize,
+    #[command(flatten)]
+    allow: AllowArguments,
     /// Print one JSON object on stdout
     #[arg(long)]
     json: bool,
@@ -56,7 +58,9 @@ pub struct ValidateArguments {
 
 pub fn run_validate(arguments: &ValidateArguments) -> Result<ExitStatus> {
     let mut spec = arguments.model.create_spec()?;
-    spec.constants = arguments.constants.iter().cloned().collect();
+    spec.assign_constants(&arguments.constants)?;
+    spec.options.allow = arguments.allow.parse_names()?;
+    spec.refuse_source_doubts()?;
     rayon::ThreadPoolBuilder::new()
         .stack_size(MODEL_STACK_BYTES)
         .build_global()?;

@@ -25,14 +25,23 @@ pub fn list_facts(result: &RunResult) -> Vec<Fact> {
     let defaults = (result.bounds.constants.iter())
         .filter(|constant| !result.constants.contains_key(&constant.name))
         .map(|constant| format!("{}={}", constant.name, constant.value));
+    let environment = result.environment.iter().map(|(name, value)| match value {
+        Some(value) => format!("{name}={value:?}"),
+        None => format!("{name} (unset)"),
+    });
+    let input_hash = (!result.source_hashes.is_empty())
+        .then(|| format!("SHA-256 {:.12}", result.compute_input_hash()));
     let mut facts = vec![
         ("detail", detail.collect()),
         ("doubts", list_doubts(result)),
         ("warnings", result.warnings.clone()),
         ("model", vec![model]),
-        ("configuration", files.collect()),
+        ("configuration", Vec::from_iter(files.next())),
+        ("modules", files.collect()),
         ("overrides", join_words(format_overrides(&result.constants))),
         ("other constants", join_words(defaults)),
+        ("environment", join_words(environment)),
+        ("all inputs", Vec::from_iter(input_hash)),
     ];
     if let Some(simulation) = &result.simulation {
         facts.extend(list_simulation_facts(result, simulation));

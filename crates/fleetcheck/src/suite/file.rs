@@ -102,7 +102,7 @@ pub fn select_runs(
     let (mut artifact_stems, mut input_paths) = (Vec::new(), vec![path.to_owned()]);
     let mut load_entry = |(entry, number): (&Entry, usize)| {
         let arguments = entry.create_arguments(directory, resources);
-        let spec = arguments.create_spec();
+        let spec = arguments.create_spec_without_constants();
         let ModelArguments { path, config, .. } = arguments.model;
         input_paths.extend([config.unwrap_or(path.with_extension("cfg")), path]);
         input_paths.extend(spec.iter().flat_map(list_model_paths).map(Path::to_owned));
@@ -123,7 +123,10 @@ pub fn select_runs(
         entry.check_keys()?;
         let spec = Arc::new(entry.select_method(spec?));
         let create_case = |(stem, point)| entry.create_case(stem, point, spec.clone());
-        anyhow::Ok(selected.into_iter().map(create_case).collect())
+        selected
+            .into_iter()
+            .map(create_case)
+            .collect::<Result<Vec<_>>>()
     };
     let outcomes = (entries.iter().zip(1..))
         .map(|it| load_entry(it).with_context(|| format!("run {:?}", it.0.name)))
@@ -223,8 +226,6 @@ impl Entry {
 
     /// Returns the arguments that all combinations of the sweep share.
     fn create_arguments(&self, directory: &Path, resources: &ResourceArguments) -> RunArguments {
-        let constants =
-            (self.constants.iter()).map(|(name, value)| (name.clone(), format_value(value)));
         // A suite that was written on Windows may separate directories with backslashes.
         let resolve_path = |path: &String| directory.join(path.replace('\\', "/"));
         RunArguments {
@@ -233,7 +234,7 @@ impl Entry {
                 config: self.config.as_ref().map(resolve_path),
                 libraries: self.libraries.iter().map(resolve_path).collect(),
             },
-            constants: constants.collect(),
+            constants: Vec::new(),
             por: self.por,
             search: self.search.or(self.depth.map(|_| SearchOrder::Levels)),
             symmetry: self.symmetry,
@@ -270,8 +271,19 @@ impl Entry {
         format!("{number}-{stem:.100}")
     }
 
-    fn create_case(&self, artifact_stem: String, point: Point, entry_spec: Arc<RunSpec>) -> Case {
-        Case {
+    fn create_case(
+        &self,
+        artifact_stem: String,
+        point: Point,
+        entry_spec: Arc<RunSpec>,
+    ) -> Result<Case> {
+        let constants =
+            (self.constants.iter()).map(|(name, value)| (name.clone(), format_value(value)));
+        let mut spec = RunSpec::clone(&entry_spec);
+        spec.assign_constants(&constants.chain(point.constants.clone()).collect_vec())?;
+        Ok(Case {
+            constants: spec.constants,
+            environment: spec.environment,
             artifact_stem,
             name: self.format_case_name(&point),
             entry_name: self.name.clone(),
@@ -287,6 +299,6 @@ impl Entry {
                 walks: self.walks.map(NonZeroU64::get),
             },
             point,
-        }
+        })
     }
 }

@@ -26,15 +26,19 @@ pub struct Case {
     pub point: sweep::Point,
     /// The expected or estimated number of states, or 0.
     pub estimated_states: u64,
-    /// The specification of the entry, without the constants of `point`.
+    /// The specification of the entry, without constants and environment.
     pub entry_spec: Arc<RunSpec>,
+    /// Those of the entry and of `point`.
+    pub constants: std::collections::BTreeMap<String, String>,
+    pub environment: fleetcheck_job::Environment,
     pub expectation: Expectation,
 }
 
 impl Case {
     pub fn create_spec(&self) -> RunSpec {
         let mut spec = RunSpec::clone(&self.entry_spec);
-        spec.constants.extend(self.point.constants.clone());
+        spec.constants.clone_from(&self.constants);
+        spec.environment.clone_from(&self.environment);
         spec
     }
 }

@@ -5,7 +5,9 @@ use crate::support::Sandbox;
 impl Sandbox {
     /// Writes `NAME.tla`, a module with `body` that extends `Naturals` and `TLC`.
     pub fn write_module(&self, name: &str, body: &str) {
-        let text = format!("---- MODULE {name} ----\nEXTENDS Naturals, TLC\n{body}\n====\n");
+        let body =
+            (body.strip_prefix("EXTENDS ")).map_or(format!("\n{body}"), |rest| format!(", {rest}"));
+        let text = format!("---- MODULE {name} ----\nEXTENDS Naturals, TLC{body}\n====\n");
         self.write_file(&format!("{name}.tla"), text);
     }
 }

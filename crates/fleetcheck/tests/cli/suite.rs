@@ -273,7 +273,10 @@ fn finished_runs_and_queued_models_leave_the_memory_to_the_current_run() {
             rule for i: 1..50 do counts[i] := counts[i] + 1; end; end;
             invariant counts[1] < {step_count};"
         ));
-        let sweep = format!("sweep = {{ N = {:?} }}", Vec::from_iter(0..50));
+        let sweep = format!(
+            "allow = ['ineffective-input']\nsweep = {{ N = {:?} }}",
+            Vec::from_iter(0..50)
+        );
         let entry = format!("name = 'wide'\nmodel = 'model.m'\nverdict = 'violation'\n{sweep}");
         sandbox.write_file("suite.toml", format!("version = 1\n[[run]]\n{entry}"));
         sandbox.run_command(

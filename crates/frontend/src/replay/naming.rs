@@ -121,6 +121,7 @@ pub(crate) fn name_path<I: Interpreter>(
     Ok(Schedule {
         version: SCHEDULE_VERSION,
         constants: BTreeMap::new(),
+        environment: BTreeMap::new(),
         config: None,
         deadlock: None,
         skip_liveness: false,

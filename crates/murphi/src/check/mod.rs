@@ -5,6 +5,7 @@ mod constants;
 mod declarations;
 mod expressions;
 mod operators;
+mod overrides;
 mod recovery;
 mod rules;
 mod scope;
@@ -46,7 +47,7 @@ pub fn check_model(
     if !checker.diagnostics.is_empty() {
         return Err(checker.diagnostics);
     }
-    let model = checker.model;
+    let mut model = checker.model;
     let names: Vec<_> = model
         .constants
         .iter()
@@ -66,6 +67,8 @@ pub fn check_model(
             "cannot override `{name}`: the model has no such top-level constant (declared: {declared}){suggestion}"
         ))]);
     }
+    let global_uses = checker.scopes.global_uses.take();
+    model.unused_overrides = overrides::list_unused_overrides(items, overrides, global_uses);
     Ok(model)
 }
 

@@ -1,5 +1,6 @@
 //! The symbol table.
 
+use std::cell::RefCell;
 use std::collections::{HashMap, HashSet};
 
 use crate::error::{Diagnostic, Result};
@@ -33,6 +34,8 @@ pub struct Scopes {
     local_names: Vec<Vec<String>>,
     /// The names whose declaration has an error.
     invalid_names: HashSet<String>,
+    /// The offset and the text of each name that has resolved to a global declaration other than a variable.
+    pub global_uses: RefCell<Vec<(u32, String)>>,
 }
 
 impl Scopes {
@@ -96,10 +99,13 @@ impl Scopes {
             .declarations
             .get(&name.node)
             .map_or(&[][..], Vec::as_slice);
-        let found = declarations
-            .iter()
-            .rev()
-            .find_map(|declaration| select(declaration.symbol));
+        let found = declarations.iter().rev().find_map(|declaration| {
+            let selected = select(declaration.symbol)?;
+            if declaration.depth == 0 && !matches!(declaration.symbol, Symbol::Variable(_)) {
+                (self.global_uses.borrow_mut()).push((name.span.start, name.node.clone()));
+            }
+            Some(selected)
+        });
         found.ok_or_else(|| {
             let text = &name.node;
             let message = match declarations.last() {

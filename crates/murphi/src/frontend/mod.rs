@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use fleetcheck_frontend::{
-    Declaration, Executable, Location, LowerRequest, Lowered, LoweredSymmetry, Notation, Oracle,
-    Outline, Parameter, SetLayout, SourceError, SourceModel, Sources, StopFlag,
+    Declaration, Doubt, DoubtName, Executable, Location, LowerRequest, Lowered, LoweredSymmetry,
+    Notation, Oracle, Outline, Parameter, SetLayout, SourceError, SourceModel, Sources, StopFlag,
 };
 use fleetcheck_model::DeadlockMode;
 use fleetcheck_model::ir::Program;
@@ -142,8 +142,18 @@ fn create_outline(model: &TypedModel, variables: Vec<String>) -> Outline {
             model.types.format_value(constant.type_id, constant.value),
         )
     });
+    let doubts = model.unused_overrides.iter().map(|(name, line)| {
+        let message =
+            format!("the value of `{name}` has no effect, because nothing that is checked uses it");
+        Doubt::new(
+            DoubtName::IneffectiveInput,
+            &model.file_name,
+            *line,
+            message,
+        )
+    });
     Outline {
-        doubts: Vec::new(),
+        doubts: doubts.collect(),
         warnings: Vec::new(),
         notation: Notation::Murphi,
         variables,

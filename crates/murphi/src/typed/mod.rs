@@ -52,6 +52,8 @@ pub struct TypedModel {
     pub types: Types,
     /// Top-level constants with overrides applied.
     pub constants: Vec<Constant>,
+    /// The name and the line of each overridden constant that nothing checked uses.
+    pub unused_overrides: Vec<(String, u32)>,
     /// Every name that is bound at run time, in any scope.
     pub variables: Vec<Variable>,
     /// The variable that contains the location of each reference alias.

@@ -7,4 +7,5 @@ choose(n, k) ==
     [] k > n -> 0
     [] OTHER -> LET count == IF k < n - k THEN k ELSE n - k
                 IN _FoldLeft(LAMBDA result, i : Scale(result, n - count + i, i), 1, _SetToSeq(1..count))
+factorial[n \in Nat] == _FoldLeft(LAMBDA result, i : result * i, 1, _SetToSeq(1..n))
 ====

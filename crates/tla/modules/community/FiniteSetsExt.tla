@@ -7,4 +7,5 @@ kSubset(k, S) ==
   CASE k < 0 \/ k > Cardinality(S) -> {}
     [] 2 * k > Cardinality(S) -> {S \ set : set \in ListSubsets(Cardinality(S) - k, S)}
     [] OTHER -> ListSubsets(k, S)
+Quantify(S, P(_)) == Cardinality({e \in S : P(e)})
 ====

@@ -36,4 +36,16 @@ ReplaceAllSubSeqs(r, s, t) ==
     [] OTHER -> LET i == GetLeast(FindAll(s, t))
                     rest == SubSeq(t, i + Len(s), Len(t))
                 IN SubSeq(t, 1, i - 1) \o r \o ReplaceAllSubSeqs(r, s, rest)
+FoldSeq(op(_, _), base, seq) == _FoldLeft(LAMBDA result, i : op(seq[i], result), base, _SetToSeq(DOMAIN seq))
+FoldLeftDomain(op(_, _), base, seq) == _FoldLeft(op, base, Indexes(seq))
+FoldRightDomain(op(_, _), seq, base) == FoldRight(op, Indexes(seq), base)
+IsInjective(s) == Cardinality({s[i] : i \in DOMAIN s}) = Len(s)
+IsPrefix(s, t) == Len(s) <= Len(t) /\ SubSeq(t, 1, Len(s)) = s
+LongestCommonPrefix(S) ==
+  LET Shorten(prefix, s) ==
+        SubSeq(prefix, 1, Cardinality({n \in 1..Len(prefix) : IsPrefix(SubSeq(prefix, 1, n), s)}))
+  IN _FoldLeft(Shorten, GetLeast(S), _SetToSeq(S))
+RemoveFirstMatch(s, Test(_)) ==
+  LET i == SelectInSeq(s, Test) IN IF i = 0 THEN s ELSE SubSeq(s, 1, i - 1) \o SubSeq(s, i + 1, Len(s))
+AllSubSeqs(s) == _FoldLeft(LAMBDA found, e : found \cup {Append(t, e) : t \in found}, {<<>>}, s)
 ====

@@ -7,7 +7,6 @@ mod outline;
 mod printing;
 mod values;
 
-use std::path::Path;
 use std::sync::OnceLock;
 
 use fleetcheck_frontend::{
@@ -16,11 +15,8 @@ use fleetcheck_frontend::{
 use indexmap::IndexSet;
 
 pub use self::values::{export_value, import_value};
-use crate::config::normalize_booleans;
-use crate::{
-    ActionId, Diagnostic, Interpreter, Named, SearchCounts, Specification, State, Value,
-    load_specification,
-};
+use crate::load::load_sources;
+use crate::{ActionId, Diagnostic, Interpreter, Named, SearchCounts, Specification, State, Value};
 
 /// A specification with its outline.
 pub struct CheckedSpecification {
@@ -37,24 +33,8 @@ pub struct CheckedSpecification {
 
 impl CheckedSpecification {
     pub fn load(sources: &Sources, stop: &StopFlag) -> Result<Self, SourceError> {
-        let root = crate::SourceFile {
-            name: sources.file_name.to_owned(),
-            text: sources.text.to_owned(),
-        };
-        let config = sources.config.cloned().unwrap_or_default();
-        let find_module = &mut |name: &str| {
-            let has_name =
-                |path: &str| Path::new(path).file_stem().is_some_and(|stem| stem == name);
-            Ok(sources
-                .modules
-                .iter()
-                .find(|module| has_name(&module.name))
-                .cloned())
-        };
-        let constants = normalize_booleans(sources.constants, &config.text);
         let specification =
-            load_specification(root, config, &constants, sources.witness, find_module, stop)
-                .map_err(|error| SourceError(error.report))?;
+            load_sources(sources, stop).map_err(|error| SourceError(error.report))?;
         let interpreter = Interpreter::with_stop_flag(&specification, stop.clone());
         let behavior = specification.behavior.as_ref();
         let actions = behavior.map(|it| Interpreter::list_actions(&specification, &it.next));

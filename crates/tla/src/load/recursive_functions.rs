@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 
 use crate::limits::grow_stack;
-use crate::resolve::is_recursive;
+use crate::rewrite::is_recursive;
 use crate::{Binder, Definition, Expr, ExprKind, LocalId};
 
 fn is_unmarked_function(definition: &Definition) -> bool {

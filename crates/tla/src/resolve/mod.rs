@@ -1,6 +1,7 @@
 //! Resolves names, and flattens modules and instances into one list of definitions.
 
 mod constant_levels;
+mod effects;
 mod expressions;
 mod instance_copies;
 mod instance_uses;
@@ -14,15 +15,16 @@ mod subexpressions;
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
+use fleetcheck_frontend::JavaOperator;
 use indexmap::IndexSet;
 use itertools::Itertools;
 
 use self::instances::Instantiation;
-pub(crate) use self::overrides::is_recursive;
 use self::scope::{Binding, Captures, Scope, Target};
 use crate::config::Config;
 use crate::limits::EXPANSION_LIMIT;
 use crate::modules::ModuleSet;
+use crate::rewrite::list_callees;
 use crate::syntax::ast::{Name, Parameter};
 use crate::{
     Builtin, Definition, DefinitionId, Diagnostic, Expr, ExprKind, Level, LocalId, Result, Span,
@@ -45,8 +47,8 @@ struct Origin {
     has_module_parameters: bool,
     /// The `Scope::instance` of its body. A substitution belongs to the instance that it configures.
     instance: Option<usize>,
-    /// For an unnamed instance's copy of a member: that member, and the span of the module's name.
-    original: Option<(DefinitionId, Span)>,
+    /// For an instance's copy of a member: that member.
+    source: Option<DefinitionId>,
 }
 
 /// The tables that resolution fills.
@@ -71,6 +73,8 @@ pub(crate) struct Resolver<'a> {
     shared_modules: HashMap<(Span, Option<usize>), Rc<modules::Exports<'a>>>,
     /// One instance of each module, by name.
     module_scopes: HashMap<&'a str, Rc<modules::Exports<'a>>>,
+    /// The written bodies of the community operators that are built in, by the span of their definition.
+    replaced_bodies: HashMap<Span, Expr>,
 }
 
 /// Maps each name that `config` uses as a formula to its expression.
@@ -81,6 +85,7 @@ pub(crate) fn resolve_modules(
     specification: &mut Specification,
     module_set: &ModuleSet,
     config: &Config,
+    java_operators: &[JavaOperator],
 ) -> Result<Formulas> {
     let resolver = &mut Resolver {
         specification,
@@ -94,17 +99,34 @@ pub(crate) fn resolve_modules(
         labels: HashMap::new(),
         shared_modules: HashMap::new(),
         module_scopes: HashMap::new(),
+        replaced_bodies: HashMap::new(),
     };
     let root_module = &module_set.modules[&module_set.root_name];
     let root = modules::import_file_module(resolver, &mut Instantiation::default(), root_module)?;
     constant_levels::check_constant_levels(resolver, &root.assumptions)?;
-    overrides::apply_overrides(resolver, &root.scope)?;
+    let overrides = overrides::apply_overrides(resolver, &root.scope)?;
     let mut formulas = Formulas::new();
     for name in config.list_formula_names() {
         let formula = references::resolve_qualified_name(resolver, &root.scope, name, Vec::new())?;
         formulas.insert(name.text.clone(), formula);
     }
     let mut assumptions = root.assumptions.clone();
+    let definitions = &resolver.specification.definitions;
+    let checked_ids = list_callees(definitions, formulas.values());
+    let used_ids =
+        &checked_ids | &list_callees(definitions, assumptions.iter().map(|it| &it.formula));
+    // Assumptions are what is checked only in a module without variables.
+    let has_variables = !resolver.specification.variables.is_empty();
+    effects::check_overrides(
+        resolver,
+        &overrides,
+        if has_variables {
+            &checked_ids
+        } else {
+            &used_ids
+        },
+    );
+    effects::check_java_operators(resolver, java_operators, &overrides, &used_ids);
     // The order decides the ids of the copies, which must be the same in every process.
     let sorted_formulas = formulas.iter_mut().sorted_by_key(|(name, _)| *name);
     let roots = (sorted_formulas.map(|(_, formula)| formula))
@@ -198,7 +220,7 @@ impl<'a> Resolver<'a> {
             is_unassigned_constant: false,
             has_module_parameters: false,
             instance: None,
-            original: None,
+            source: None,
         });
         let target = Target::Definition(id, captures.clone());
         Ok((id, Binding::new(target, signature)))

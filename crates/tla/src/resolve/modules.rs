@@ -8,11 +8,12 @@ use super::constant_levels::has_nonconstant_operator;
 use super::expressions::{RecursiveDeclarations, resolve_expression, resolve_operator};
 use super::instances::{Instantiation, resolve_instance};
 use super::scope::{Binding, Scope, Target, Visibility};
+use crate::community::Recognition;
 use crate::library::NON_NATIVE_OPERATORS;
 use crate::limits::grow_stack;
 use crate::modules::ParsedModule;
 use crate::syntax::ast::{self, Module, Name, Unit};
-use crate::{Diagnostic, Expr, ExprKind, Named, Result};
+use crate::{Builtin, Diagnostic, Expr, ExprKind, Named, Result};
 
 /// A resolved module.
 #[derive(Default)]
@@ -73,17 +74,13 @@ pub fn import_file_module<'a>(
     }
     let is_override = module_set.is_in_override(key);
     if !is_override && let Some(parsed) = module_set.overrides.get(module.name.text.as_str()) {
-        let mut natives = import_file_module(resolver, instantiation, parsed)?
-            .scope
-            .clone();
-        (natives.entries).retain(|name, _| module_set.is_replacement(&module.name.text, name));
-        replacements = Some(natives);
+        replacements = Some(import_file_module(resolver, instantiation, parsed)?);
     }
     let context = match is_shared {
         true => &mut shared_instantiation,
         false => &mut *instantiation,
     };
-    let replacements = replacements.as_ref();
+    let replacements = replacements.as_ref().map(|it| &it.scope);
     let exports = grow_stack(|| resolve_module(resolver, context, module, scope, replacements))?;
     let exports = Rc::new(exports);
     if !is_override {
@@ -273,15 +270,27 @@ impl<'a> ModuleBuilder<'a, '_> {
             }
         };
         self.resolver.specification.definitions[id].span = definition.span;
+        let module_set = self.resolver.module_set;
+        let is_published =
+            module_set.recognitions.get(&definition.span) == Some(&Recognition::Published);
         let replacement = (self.replacements.and_then(|it| it.entries.get(&name.text))).filter(
             |(binding, visibility)| {
                 *visibility == Visibility::Public
                     && *binding.signature == *signature
                     && !NON_NATIVE_OPERATORS.contains(&name.text.as_str())
+                    && (is_published || module_set.is_in_standard_module(name.span))
             },
         );
         if let Some(&Target::Definition(native, _)) = replacement.map(|(it, _)| &it.target) {
             let native = self.resolver.specification.definitions[native].clone();
+            // A refused operator has no result that could differ.
+            if is_published
+                && !matches!(native.body.kind, ExprKind::Builtin(Builtin::Unsupported, _))
+            {
+                let (_, body) =
+                    resolve_operator(self.resolver, &mut self.exports.scope, definition)?;
+                self.resolver.replaced_bodies.insert(definition.span, body);
+            }
             self.resolver.set_body(id, native.parameters, native.body);
         } else {
             let scope = &mut self.exports.scope;

@@ -3,24 +3,39 @@
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
+use itertools::Itertools;
+
 use super::references::{apply_binding, forward_parameters, get_qualified_binding};
 use super::scope::{Binding, Scope, Target, Visibility};
 use super::{Origin, Resolver};
 use crate::config::{Override, Replacement};
+use crate::rewrite::is_recursive;
 use crate::syntax::ast::{Instance, Name};
-use crate::{Builtin, Definition, DefinitionId, Diagnostic, Expr, ExprKind, Result, Span, Value};
+use crate::{Builtin, DefinitionId, Diagnostic, Expr, ExprKind, Result, Span, Value};
 
-pub fn apply_overrides<'a>(resolver: &mut Resolver<'a>, root: &Scope<'a>) -> Result<()> {
-    let mut entries = Vec::new();
+/// An entry of the configuration, or a `--const`.
+pub struct AppliedOverride<'a> {
+    pub entry: &'a Override,
+    /// The definition that it names, if there is one.
+    pub id: Option<DefinitionId>,
+    pub targets: Vec<DefinitionId>,
+}
+
+/// Returns the overrides in the order of their application.
+pub fn apply_overrides<'a>(
+    resolver: &mut Resolver<'a>,
+    root: &Scope<'a>,
+) -> Result<Vec<AppliedOverride<'a>>> {
+    let (mut entries, mut applied) = (Vec::new(), Vec::new());
     for entry in &resolver.config.overrides {
         let id = match find_definition(resolver, root, entry) {
-            Err(_) if !entry.is_required => {
-                let name = &entry.name;
-                let message = format!(
-                    "the value of `{}` has no effect, because no module declares it",
-                    name.text
-                );
-                resolver.specification.add_warning(name.span, &message);
+            Err(error) if entry.is_option => {
+                find_hidden_definition(resolver, &entry.name.text).ok_or(error)?
+            }
+            // TLC ignores a value for an unknown name.
+            Err(_) if !matches!(entry.replacement, Replacement::Definition(_)) => {
+                let (id, targets) = (None, Vec::new());
+                applied.push(AppliedOverride { entry, id, targets });
                 continue;
             }
             id => id?,
@@ -35,13 +50,15 @@ pub fn apply_overrides<'a>(resolver: &mut Resolver<'a>, root: &Scope<'a>) -> Res
     // Among the others `<-` takes precedence over `=`, and otherwise the last entry.
     entries.sort_by_key(|&(precedence, entry, _)| {
         (
+            entry.is_option,
             precedence,
             matches!(entry.replacement, Replacement::Definition(_)),
         )
     });
     let mut overridden = HashMap::new();
     for &(precedence, entry, id) in &entries {
-        for id in find_targets(resolver, entry, id) {
+        let targets = find_targets(resolver, entry, id);
+        for &id in &targets {
             let is_first_entry = overridden.insert(id, precedence) != Some(precedence);
             resolver.origins[id].is_unassigned_constant = false;
             resolver.origins[id].instance = None;
@@ -69,20 +86,15 @@ pub fn apply_overrides<'a>(resolver: &mut Resolver<'a>, root: &Scope<'a>) -> Res
                 }
             }
         }
-    }
-    for (_, entry, id) in entries {
-        if let Some((original, module_span)) = resolver.origins[id].original
-            && !overridden.contains_key(&original)
-        {
-            warn_of_unaffected_members(resolver, entry, original, module_span);
-        }
+        let id = Some(id);
+        applied.push(AppliedOverride { entry, id, targets });
     }
     let definitions = &mut resolver.specification.definitions;
     for id in overridden.into_keys() {
         definitions[id].is_recursive = is_recursive(definitions, id);
     }
     let unassigned = (resolver.origins.iter()).position(|origin| origin.is_unassigned_constant);
-    unassigned.map_or(Ok(()), |id| {
+    unassigned.map_or(Ok(applied), |id| {
         let name = &resolver.specification.definitions[id].name;
         let message = format!("the configuration gives the constant `{name}` no value");
         Err(Diagnostic::invalid(resolver.origins[id].path[0], message))
@@ -126,42 +138,17 @@ fn add_item(
     Ok(())
 }
 
-/// Warns if a definition uses `original`, of which `entry` replaces only an unnamed instance's copy.
-fn warn_of_unaffected_members(
-    resolver: &mut Resolver,
-    entry: &Override,
-    original: DefinitionId,
-    module_span: Span,
-) {
-    let definitions = &resolver.specification.definitions;
-    let is_call = |node: &Expr| matches!(node.kind, ExprKind::Call(id, _) if id == original);
-    if definitions.iter().any(|it| it.body.contains_node(&is_call)) {
-        let (name, module) = (
-            &entry.name.text,
-            resolver.specification.get_source_text(module_span),
-        );
-        let message = format!(
-            "replacing `{name}` has no effect within the instance of `{module}`; \
-             write `{name} <- [{module}] ...` for that"
-        );
-        resolver
-            .specification
-            .add_warning(entry.name.span, &message);
-    }
-}
-
-/// Whether definition `id` calls itself, which an override can cause without `RECURSIVE`.
-pub fn is_recursive(definitions: &[Definition], id: DefinitionId) -> bool {
-    let (mut pending, mut callees) = (vec![&definitions[id].body], HashSet::new());
-    while let Some(node) = pending.pop() {
-        if let ExprKind::Call(callee, _) = node.kind
-            && callees.insert(callee)
-        {
-            pending.push(&definitions[callee].body);
-        }
-        node.visit_children(|child| pending.push(child));
-    }
-    callees.contains(&id)
+/// Returns the only definition with `name` in the project's modules, for a `--const` that the root module
+/// does not see.
+fn find_hidden_definition(resolver: &Resolver, name: &str) -> Option<DefinitionId> {
+    let modules = resolver.module_set.list_project_modules();
+    let definitions = modules.flat_map(|module| module.list_definitions());
+    let span = definitions
+        .filter(|it| it.name.text == name)
+        .exactly_one()
+        .ok()?
+        .span;
+    (resolver.specification.definitions.iter()).position(|it| it.span == span)
 }
 
 /// Returns the definition that `entry` names.
@@ -197,14 +184,24 @@ fn find_definition(resolver: &Resolver, root: &Scope, entry: &Override) -> Resul
     })
 }
 
-/// Returns definition `id` in every instance of its module and, if `entry` names a module, the
-/// copies that instances have made of it.
+/// Returns definition `id` in every instance of its module and, if `entry` names a module or is an option,
+/// the copies that instances have made of it. An option `Instance!Op` applies throughout that instance.
 fn find_targets(resolver: &Resolver, entry: &Override, id: DefinitionId) -> Vec<DefinitionId> {
     let (origins, origin) = (&resolver.origins, &resolver.origins[id]);
+    if entry.is_option && entry.name.text.contains('!') {
+        // All instances share the definitions of a module without parameters.
+        let find_source = |&it: &DefinitionId| {
+            origins[it]
+                .source
+                .filter(|&it| origins[it].has_module_parameters)
+        };
+        return std::iter::successors(Some(id), find_source).collect();
+    }
     let is_target = |other: &Origin| match entry.module {
         Some(_) => other
             .substitution_path
             .starts_with(&origin.substitution_path),
+        None if entry.is_option => other.path[0] == origin.path[0],
         None => other.path == origin.path,
     };
     (0..origins.len())
@@ -284,7 +281,7 @@ fn copy_member(
     if is_substituted {
         origin.substitution_path.push(span);
     }
-    origin.original = instance.name.is_none().then_some((id, span));
+    origin.source = Some(id);
     resolver.origins.push(origin);
     let definitions = &mut resolver.specification.definitions;
     definitions.push(definitions[id].clone());

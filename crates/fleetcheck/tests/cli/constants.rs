@@ -1,0 +1,276 @@
+//! A `--const`, a suite constant and a configuration entry take effect as meant, or are refused by name.
+
+use crate::doubts::{create_sandbox, write_suite};
+use crate::support::{Sandbox, assert_contains};
+
+const BEHAVIOR: &str = "INIT Init NEXT Next INVARIANT Holds CHECK_DEADLOCK FALSE";
+
+/// The variable holds all constants, so that each has an effect.
+fn create_value_sandbox() -> Sandbox {
+    create_sandbox(
+        r#"CONSTANTS Isolation, Levels, Version, Nodes, Leader, Nil, Count, Flags, Indirect
+        VARIABLE x
+        Defined == "serializable"
+        Default == IF Count = 0 THEN "none" ELSE "serializable"
+        Init == x = <<Isolation, Levels, Version, Nodes, Leader, Nil, Count, Flags, Indirect, Defined>>
+        Next == UNCHANGED x
+        Holds == x[1] # "read_committed" /\ "n3" # "read-only""#,
+        &format!(
+            r#"{BEHAVIOR} CONSTANTS Isolation = "serializable" Levels = {{"serializable"}} Version = "1"
+            Nodes = {{n1, n2}} Leader = n1 Nil = Nil Count = 1 Flags = {{TRUE}} Indirect <- Default"#
+        ),
+    )
+}
+
+#[test]
+fn a_bare_word_has_the_kind_of_the_value_that_it_replaces() {
+    let sandbox = create_value_sandbox();
+    for (name, typed, expected) in [
+        ("Isolation", "snapshot", r#""snapshot""#),
+        ("Isolation", "read-only", r#""read-only""#),
+        ("Isolation", "@snapshot", "@snapshot"),
+        ("Defined", "read_committed", r#""read_committed""#),
+        (
+            "Levels",
+            r#"{read_committed, "a", b}"#,
+            r#"{"read_committed", "a", "b"}"#,
+        ),
+        ("Version", "2", r#""2""#),
+        ("Nodes", "{n1, n2, n3}", "{n1, n2, n3}"),
+        ("Nodes", "{1, 2}", "{1, 2}"),
+        ("Leader", "n2", "n2"),
+        ("Leader", "Nil", "Nil"),
+        ("Leader", "@nobody", "@nobody"),
+        ("Nil", "nothing", "nothing"),
+        ("Flags", "{true, False}", "{TRUE, FALSE}"),
+        ("Flags", "{true}", "{TRUE}"),
+    ] {
+        let command = format!("check Main.tla --json --const '{name}={typed}'");
+        let result = sandbox.run_command(&command, 0).parse_json();
+        assert_eq!(result["constants"][name], expected, "{command}");
+    }
+    sandbox.run_command(
+        "check Main.tla --const Isolation=read_committed --schedule-out s.json",
+        1,
+    );
+    sandbox.run_command("replay Main.tla s.json", 1);
+    write_suite(
+        &sandbox,
+        r#"sweep = { Isolation = ["serializable", "read_committed"] }"#,
+    );
+    sandbox.run_command("suite suite.toml", 1);
+}
+
+#[test]
+fn an_ambiguous_word_is_refused_with_both_spellings() {
+    let sandbox = create_value_sandbox();
+    for (assignment, word) in [
+        ("Isolation=READ_COMMITTED", "READ_COMMITTED"),
+        ("Isolation=read_commited", "read_commited"),
+        ("Levels={Serializable}", "Serializable"),
+        ("Indirect=read_committed", "read_committed"),
+        ("Indirect=Defined", "Defined"),
+        ("Leader=N2", "N2"),
+        ("Leader=n9", "n9"),
+        ("Nodes={N1, N2}", "N1"),
+        ("Count=three", "three"),
+        ("Flags={yes}", "yes"),
+    ] {
+        let output = sandbox.run_command(&format!("check Main.tla --const '{assignment}'"), 2);
+        assert_contains(&output.stderr, &format!("\"{word}\" for a string"));
+        assert_contains(&output.stderr, &format!("@{word} for a model value"));
+    }
+    let output = sandbox.run_command(r#"check Main.tla --const 'Leader="n2"'"#, 2);
+    assert_contains(&output.stderr, "omit the quotation marks");
+}
+
+/// `Holds` of the module `Crashes` fails if its `MaxCrashes` is 1.
+fn create_instance_sandbox(body: &str, entries: &str) -> Sandbox {
+    let sandbox = create_sandbox(body, &format!("{BEHAVIOR} {entries}"));
+    let behavior =
+        r"VARIABLE x Init == x = 0 Next == x <= MaxCrashes /\ x' = x + 1 Holds == x <= 1";
+    sandbox.write_module(
+        "Crashes",
+        &format!("EXTENDS Integers MaxCrashes == 0 Unused == 0 {behavior}"),
+    );
+    sandbox.write_module("Bounds", "MaxCrashes == 0");
+    sandbox.write_module("Bounded", &format!("EXTENDS Integers, Bounds {behavior}"));
+    sandbox.write_module("Middle", "VARIABLE x INSTANCE Crashes");
+    sandbox
+}
+
+fn format_named_instance(module: &str) -> String {
+    format!("VARIABLE x I == INSTANCE {module} Init == I!Init Next == I!Next Holds == I!Holds")
+}
+
+#[test]
+fn an_option_applies_within_instances() {
+    for (body, name) in [
+        ("VARIABLE x INSTANCE Crashes".to_owned(), "MaxCrashes"),
+        ("VARIABLE x INSTANCE Middle".to_owned(), "MaxCrashes"),
+        ("VARIABLE x INSTANCE Bounded".to_owned(), "MaxCrashes"),
+        (format_named_instance("Crashes"), "MaxCrashes"),
+        (format_named_instance("Crashes"), "I!MaxCrashes"),
+        (format_named_instance("Middle"), "I!MaxCrashes"),
+        (format_named_instance("Bounded"), "MaxCrashes"),
+    ] {
+        let sandbox = create_instance_sandbox(&body, "");
+        sandbox.run_command(&format!("check Main.tla --const {name}=0"), 0);
+        sandbox.run_command(&format!("check Main.tla --const {name}=1"), 1);
+    }
+}
+
+#[test]
+fn an_input_without_effect_is_a_doubt() {
+    let (extension, instance) = ("EXTENDS Crashes", "VARIABLE x INSTANCE Crashes");
+    for (body, entries, options, expected) in [
+        (
+            extension,
+            "",
+            "--const Unused=1",
+            "nothing that is checked uses it",
+        ),
+        (
+            "EXTENDS Crashes ASSUME Unused >= 0",
+            "",
+            "--const Unused=1",
+            "nothing that is checked uses it",
+        ),
+        (
+            &format_named_instance("Bounded"),
+            "",
+            "--const I!MaxCrashes=1",
+            "--const MaxCrashes=",
+        ),
+        (
+            extension,
+            "CONSTANT MaxCrashs = 1",
+            "",
+            "did you mean `MaxCrashes`",
+        ),
+        (
+            extension,
+            "CONSTANT MAX_CRASHES = 1",
+            "",
+            "did you mean `MaxCrashes`",
+        ),
+        (
+            extension,
+            "CONSTANT MaxCrashes = [Crashs] 1",
+            "",
+            "belongs to `Crashes`",
+        ),
+        (
+            extension,
+            "CONSTANT MaxCrashes = 1 MaxCrashes = 0",
+            "",
+            "replaces it",
+        ),
+        (
+            instance,
+            "CONSTANT MaxCrashes = 1",
+            "",
+            "MaxCrashes <- [Crashes]",
+        ),
+        (
+            &format_named_instance("Crashes"),
+            "CONSTANT MaxCrashes = 1",
+            "",
+            "belongs to `Crashes`",
+        ),
+        (
+            &format_named_instance("Crashes"),
+            "CONSTANT I!MaxCrashes = 1",
+            "",
+            "MaxCrashes <- [Crashes]",
+        ),
+    ] {
+        let sandbox = create_instance_sandbox(body, entries);
+        let command = format!("check Main.tla {options}");
+        assert_contains(&sandbox.run_command(&command, 2).stderr, expected);
+        sandbox.run_command(&format!("{command} --allow ineffective-input"), 0);
+    }
+    let sandbox = create_instance_sandbox(extension, "CONSTANT Unused = 1 n1 = n1");
+    sandbox.run_command("check Main.tla", 0);
+    let sandbox = create_instance_sandbox(extension, "CHECK_DEADLOCK TRUE");
+    assert_contains(
+        &sandbox.run_command("check Main.tla", 2).stderr,
+        "gives it both",
+    );
+}
+
+#[test]
+fn a_value_that_narrowly_misses_a_compared_string_is_a_doubt() {
+    for (value, expected_exit_code) in [
+        ("strict", 2),
+        (r#""Strict""#, 2),
+        (r#""stritc""#, 2),
+        (r#""strict""#, 1),
+        (r#""lax""#, 0),
+    ] {
+        let config = format!("{BEHAVIOR} CONSTANT Mode = {value}");
+        let sandbox = create_sandbox("CONSTANT Mode VARIABLE x INSTANCE Inner", &config);
+        let behavior = r#"Init == x = 0 Next == UNCHANGED x Holds == x = 1 \/ Mode # "strict""#;
+        sandbox.write_module("Inner", &format!("CONSTANT Mode VARIABLE x {behavior}"));
+        let output = sandbox.run_command("check Main.tla", expected_exit_code);
+        let has_doubt = output
+            .stderr
+            .contains(r#"compared with the string "strict""#);
+        assert_eq!(has_doubt, expected_exit_code == 2, "{output:?}");
+    }
+}
+
+#[test]
+fn a_murphi_constant_without_effect_is_a_doubt() {
+    let sandbox = Sandbox::new(
+        "const BASE: 1; LIMIT: BASE + 1; UNUSED: 1; IN_TYPE: 1; IN_FUNCTION: 1; HIDDEN: 1;
+         type Spare: 0 .. IN_TYPE; Count: 0 .. LIMIT;
+         var count: Count;
+         function GetSpare(): 0 .. 9; begin return IN_FUNCTION; end;
+         startstate begin count := 0; end;
+         rule const HIDDEN: 1; begin count := HIDDEN - count; end;",
+    );
+    sandbox.check_model("--const BASE=2", 0);
+    sandbox.check_model("--const LIMIT=2", 0);
+    for assignment in [
+        "UNUSED=2",
+        "IN_TYPE=2",
+        "IN_FUNCTION=2",
+        "HIDDEN=2",
+        "BASE=2 --const LIMIT=2",
+    ] {
+        let output = sandbox.run_command(&format!("check model.m --const {assignment}"), 2);
+        let name = assignment.split('=').next().unwrap();
+        assert_contains(
+            &output.stderr,
+            &format!("model.m:1: the value of `{name}` has no effect"),
+        );
+    }
+}
+
+#[test]
+fn the_printed_hashes_cover_every_module_and_override() {
+    let sandbox = create_instance_sandbox("EXTENDS Crashes", "");
+    let get_hashes = |options: &str| {
+        let text = sandbox
+            .run_command(&format!("check Main.tla {options}"), 0)
+            .stdout;
+        ["Crashes.tla (SHA-256", "all inputs"].map(|label| {
+            text.lines()
+                .find(|line| line.contains(label))
+                .unwrap()
+                .split_once("SHA-256")
+                .unwrap()
+                .1
+                .to_owned()
+        })
+    };
+    let (original, overridden) = (get_hashes(""), get_hashes("--const MaxCrashes=-1"));
+    assert!(original[0] == overridden[0] && original[1] != overridden[1]);
+    sandbox.write_file(
+        "Crashes.tla",
+        sandbox.read_file("Crashes.tla").replace("x <= 1", "x <= 2"),
+    );
+    let edited = get_hashes("");
+    assert!(original[0] != edited[0] && original[1] != edited[1]);
+}

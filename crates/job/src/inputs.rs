@@ -1,0 +1,81 @@
+//! The inputs of a run that the client derives from what the user has typed, and from its environment.
+
+use std::env::VarError;
+
+use fleetcheck_frontend::{DoubtName, Sources, StopFlag};
+use fleetcheck_tla::{TlaError, list_environment_names, read_constants};
+use sha2::{Digest, Sha256};
+
+use crate::language::LoadedModel;
+use crate::stop::run_until_stopped;
+use crate::{JobError, RunResult, RunSpec};
+
+fn convert_error(error: TlaError) -> JobError {
+    JobError::Invalid(error.report)
+}
+
+impl RunSpec {
+    pub(crate) fn get_sources(&self) -> Sources<'_> {
+        Sources {
+            file_name: &self.file_name,
+            text: &self.model_text,
+            config: self.config.as_ref(),
+            modules: &self.modules,
+            constants: &self.constants,
+            environment: &self.environment,
+            java_operators: &self.java_operators,
+            witness: self.options.witness.as_deref(),
+        }
+    }
+
+    /// Sets the constants from the user's `assignments`, and then [reads the environment](Self::read_environment).
+    pub fn assign_constants(&mut self, assignments: &[(String, String)]) -> Result<(), JobError> {
+        self.constants = assignments.iter().cloned().collect();
+        if self.config.is_some() && !self.constants.is_empty() {
+            let spec = self.clone();
+            self.constants = run_until_stopped(&StopFlag::default(), move || {
+                read_constants(&spec.get_sources()).map_err(convert_error)
+            })?;
+        }
+        self.read_environment()
+    }
+
+    /// Copies the variables that the model names, with its constants and witness, from the environment of this process.
+    pub fn read_environment(&mut self) -> Result<(), JobError> {
+        if self.config.is_none() {
+            return Ok(());
+        }
+        let spec = self.clone();
+        let names = run_until_stopped(&StopFlag::default(), move || {
+            list_environment_names(&spec.get_sources(), &StopFlag::default()).map_err(convert_error)
+        })?;
+        let variables = names.into_iter().map(|name| match std::env::var(&name) {
+            Err(VarError::NotUnicode(_)) => Err(JobError::Invalid(format!(
+                "the environment variable {name} is not UTF-8"
+            ))),
+            value => Ok((name, value.ok())),
+        });
+        self.environment = variables.collect::<Result<_, _>>()?;
+        Ok(())
+    }
+
+    /// Refuses a doubt about the meaning of the sources that is not allowed. The other doubts concern only a search.
+    pub fn refuse_source_doubts(&self) -> Result<(), JobError> {
+        use DoubtName::{IneffectiveInput, JavaOperator, StaleTranslation};
+        let mut outline = LoadedModel::load(self, &StopFlag::default())?
+            .get_outline()
+            .clone();
+        (outline.doubts)
+            .retain(|it| matches!(it.name, IneffectiveInput | JavaOperator | StaleTranslation));
+        self.options.refuse_doubts(&outline)
+    }
+}
+
+impl RunResult {
+    /// Returns the SHA-256 hash of all source texts, the overrides and the environment, in hexadecimal.
+    pub fn compute_input_hash(&self) -> String {
+        let inputs = (&self.model_hash, &self.constants, &self.environment);
+        let encoded = serde_json::to_vec(&inputs).expect("the keys are strings");
+        hex::encode(Sha256::digest(encoded))
+    }
+}

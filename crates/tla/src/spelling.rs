@@ -1,0 +1,22 @@
+//! Recognizes a misspelled name.
+
+/// The edit distance takes quadratic time, so longer names are compared only for their case.
+const MAX_COMPARED_LENGTH: usize = 100;
+
+/// Whether the names are equal apart from case and underscores, or differ by one edit in three characters
+/// or more, or by two in eight or more.
+pub(crate) fn is_similar_name(first: &str, second: &str) -> bool {
+    let [first, second] = [first, second].map(|name| name.to_lowercase().replace(['_', '-'], ""));
+    match first.len().max(second.len()) {
+        3..8 => strsim::osa_distance(&first, &second) <= 1,
+        8..=MAX_COMPARED_LENGTH => strsim::osa_distance(&first, &second) <= 2,
+        _ => first == second,
+    }
+}
+
+/// Whether `word` may be a misspelling of `name`, and is not just numbered differently.
+pub(crate) fn is_misspelling(word: &str, name: &str) -> bool {
+    let [word_stem, name_stem] =
+        [word, name].map(|it| it.replace(|it: char| it.is_ascii_digit(), ""));
+    word_stem != name_stem && is_similar_name(word, name)
+}

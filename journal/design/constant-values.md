@@ -1,0 +1,43 @@
+# The meaning of a typed value
+
+## The problem
+
+`--const` and a suite's `constants` used the syntax of the configuration, where a bare word is a model value. A shell removes the quotation marks of
+`--const Isolation="read_committed"`, and TOML those of `sweep = { Isolation = ["serializable", "read_committed"] }`. A model value differs from every string
+without an error, so the sweep checked neither value and passed. `True` had been repaired for the same reason, but only as a whole value.
+A value could also have no effect at all: within an instance, or for a constant that nothing uses.
+
+## Words
+
+| Option | Why not |
+|---|---|
+| Refuse every new model value | `Nodes={n1, n2, n3}` is the most common override |
+| Refuse a word that is a string literal of the specification | It misses `"serializable"`, which the specification never tests, and refuses the obvious sweep |
+| Make every TOML string a TLA+ string | Suites write sets and model values as TOML strings |
+| Convert while loading, as for `True` | A saved run is loaded again to rebuild its trace, and so is a schedule. Their values would change their meaning. |
+
+The client now rewrites the value once, and the run stores the explicit text. The evidence is the kind of the value that the option replaces, which may be the literal body of a
+definition. Where that does not decide, the word is refused, and `@word` is the spelling that asks for a model value.
+
+Two rules keep refusals rare. A set that keeps one of its model values may gain any name that does not resemble another constant's model value: `p3` is often a PlusCal label too.
+And names that differ only in digits are no misspellings.
+
+## Effect
+
+An override is effective if the formulas of the configuration can call a definition that it replaces. That is a reachability test on the resolved tree, after all overrides, so it also
+notices `--const B=2` beside `--const A=1` where only `A` used `B`. `ASSUME N \in Nat` alone is no use. In Murphi the same test runs over the uses of global names.
+A constant that is read but cannot change the result, as in `FALSE /\ N > 0`, still counts as used.
+
+These are doubts and not errors of loading, for two reasons. A script may pass one list of constants to several configurations. And `replay` must accept a schedule after the fix has removed the use of its constant.
+
+TLC does not apply `Op = 1` within the instance from which the root module imports `Op`. A configuration keeps that meaning, with a doubt. `--const` is fleetcheck's own, so it replaces every copy.
+
+## Numbers
+
+None of the 307 rows of the public corpus has a doubt of this kind. At least ten have entries that name nothing, such as `p1 = p1`, so making every unknown name a doubt would have refused them.
+Only a name that resembles a declared one is.
+
+## What was taken back
+
+- Two values for one name in `--const` were refused at first. The manual promises that the last one counts, and wrappers rely on it.
+- `N <- Five` beside `N = 2` was a doubt at first. TLC defines which applies, and a recorded case expects its count, so it is a warning.

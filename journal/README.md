@@ -71,6 +71,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Balancing](design/balancing.md) | Shards sized by speed, splits of hot shards, and a duplicate filter |
 | [Failure detection](design/failure-detection.md) | Any fault ends the epoch |
 | [Recovery](design/recovery.md) | Sender logs, with re-expansion as the fallback |
+| [Recovery without rollback](design/recovery-without-rollback.md) | Pieces of a second, and copied chains of sorted runs; designed and modelled, not built |
 | [Concurrent runs](design/concurrent-runs.md) | Large runs get disjoint shares of the workers, and small ones run beside them |
 
 ## The log
@@ -79,6 +80,7 @@ The third fix to one mechanism starts with a review of its design note.
 |---|---|
 | [Wide voter set](design/wide-voter-set.md) | Every node of a cluster file votes, through relays |
 | [Restarted members](design/restarted-members.md) | A restarted node does not vote until it is admitted |
+| [Model of the recovery rule](design/log-recovery-model.md) | The rule is checked with old disks, delayed requests and the 20 s rule, whose limit it shows |
 
 ## Results and commands
 

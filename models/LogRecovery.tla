@@ -14,6 +14,9 @@
 (* 4. After 20 s without a leader, all but MaxFailed of the incarnations that *)
 (*    waited are a recovery quorum too, if none that answered a poll has a    *)
 (*    longer log or a higher term than the candidate.                         *)
+(*    If 2 * MaxFailed - 1 members are a majority, as with 9, this rule fails *)
+(*    here: a member that answers the poll and is then late must also count   *)
+(*    as failed.                                                              *)
 (*                                                                            *)
 (* Every request that was ever sent may arrive at any time, and many times.   *)
 (* A request and its reply are one step, but the sender counts the reply      *)
@@ -96,9 +99,11 @@ MeetsEveryMajority(n, members, oldCount) ==
       currentCount == Cardinality(trusted) + Subtract(Cardinality(members \ trusted), oldCount)
   IN IsMajority(members) /\ 2 * currentCount >= MemberCount
 
+\* The 20 s may also end after the election. The first entry then needs no further poll.
 IsQuorumAfterTimeout(n, members) ==
-  /\ n \in timeout.candidates /\ (vote[n] >= timeout.term \/ Defect = "term")
-  /\ Cardinality(members \cap timeout.waited) >= MemberCount - MaxFailed
+  IF campaign[n].role = "leader" THEN HasTimeouts /\ Cardinality(members) >= MemberCount - MaxFailed
+  ELSE /\ n \in timeout.candidates /\ (vote[n] >= timeout.term \/ Defect = "term")
+       /\ Cardinality(members \cap timeout.waited) >= MemberCount - MaxFailed
 
 IsRecoveryQuorum(n, members) ==
   MeetsEveryMajority(n, members, MaxFailed) \/ IsQuorumAfterTimeout(n, members)

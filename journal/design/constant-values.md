@@ -39,5 +39,6 @@ Only a name that resembles a declared one is.
 
 ## What was taken back
 
+- At first any text became a string if it replaced one. That turned `'read_committed'`, as a Windows shell passes it, from a syntax error into a string with quotation marks.
 - Two values for one name in `--const` were refused at first. The manual promises that the last one counts, and wrappers rely on it.
 - `N <- Five` beside `N = 2` was a doubt at first. TLC defines which applies, and a recorded case expects its count, so it is a warning.

@@ -3,12 +3,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::config::{Config, Replacement};
+use crate::config::{Config, Override, Replacement};
 use crate::modules::{ModuleSet, ParsedModule};
 use crate::spelling::{is_misspelling, is_similar_name};
 use crate::syntax::ast::Unit;
 use crate::syntax::lexer::{Token, TokenKind, tokenize_text};
 use crate::{Diagnostic, Result, Value};
+
+/// The error is the reason for a refusal.
+type Reading = std::result::Result<String, String>;
 
 /// The scalars within a value.
 #[derive(Default)]
@@ -16,7 +19,10 @@ struct Scalars {
     is_set: bool,
     strings: BTreeSet<String>,
     model_values: BTreeSet<String>,
-    has_numbers_or_booleans: bool,
+    has_numbers: bool,
+    has_booleans: bool,
+    /// The value is an expression, which may have any other scalars too.
+    is_computed: bool,
 }
 
 impl Scalars {
@@ -28,33 +34,38 @@ impl Scalars {
                 self.is_set = true;
                 elements.iter().for_each(|it| self.add_value(it));
             }
-            _ => self.has_numbers_or_booleans = true,
+            Value::Bool(_) => self.has_booleans = true,
+            _ => self.has_numbers = true,
         }
     }
 
-    /// Returns `None` unless `tokens` are a literal, whose identifiers are among `model_values`.
-    fn read_literal(tokens: &[Token], model_values: &BTreeSet<String>) -> Option<Self> {
+    fn add_entry(&mut self, entry: &Override) {
+        if let Replacement::Value(value) | Replacement::Item(_, value) = &entry.replacement {
+            self.add_value(value);
+        }
+    }
+
+    fn read_tokens(tokens: &[Token], is_model_value: impl Fn(&str) -> bool) -> Self {
         let mut scalars = Self::default();
         for token in tokens {
             match &token.kind {
                 TokenKind::String(text) => _ = scalars.strings.insert(text.clone()),
-                TokenKind::Identifier(word) if model_values.contains(word) => {
+                TokenKind::Identifier(word) if is_boolean(word) => scalars.has_booleans = true,
+                TokenKind::Identifier(word) if is_model_value(word) => {
                     scalars.model_values.insert(word.clone());
                 }
-                TokenKind::Identifier(word) if !is_boolean(word) => return None,
-                TokenKind::Identifier(_) | TokenKind::Number(_) => {
-                    scalars.has_numbers_or_booleans = true;
-                }
-                TokenKind::Symbol("{") => scalars.is_set = true,
-                TokenKind::Symbol("}" | "," | ".." | "-") => {}
-                _ => return None,
+                TokenKind::Number(_) => scalars.has_numbers = true,
+                TokenKind::Symbol("{" | "..") => scalars.is_set = true,
+                TokenKind::Symbol("}" | "," | "-") | TokenKind::End => {}
+                _ => scalars.is_computed = true,
             }
         }
-        Some(scalars)
+        scalars
     }
 
     fn has_only_strings(&self) -> bool {
-        !self.strings.is_empty() && self.model_values.is_empty() && !self.has_numbers_or_booleans
+        let has_others = self.has_numbers || self.has_booleans || self.is_computed;
+        !self.strings.is_empty() && self.model_values.is_empty() && !has_others
     }
 }
 
@@ -62,18 +73,19 @@ fn is_boolean(word: &str) -> bool {
     word.to_ascii_lowercase().parse::<bool>().is_ok()
 }
 
-/// What the files of a specification say about one constant.
+/// What the files and the other options say about one option.
 struct Context<'a> {
     name: &'a str,
-    /// The value of the option.
     text: &'a str,
-    /// The value that the option replaces. It is empty if that is no literal.
+    tokens: Vec<Token>,
+    /// The value of the option, if every word were a model value.
+    typed: Scalars,
+    /// The value that the option replaces. It is empty if there is none.
     replaced: Scalars,
     /// The values of the other constants.
     others: Scalars,
-    /// The words of the option, and those in the sets of the other options.
-    words: BTreeSet<&'a str>,
-    set_words: BTreeSet<&'a str>,
+    /// See [`is_selection`].
+    is_selection: bool,
     /// The string literals of the modules.
     strings: &'a BTreeSet<&'a str>,
     /// The constants, and the definitions without parameters.
@@ -104,94 +116,125 @@ pub(crate) fn disambiguate_constants(
             _ => {}
         }
     }
-    let tokens = (constants.values()).map(|text| tokenize_text(text, 0).unwrap_or_default());
-    let tokens = BTreeMap::from_iter(constants.keys().zip(tokens));
-    let list_words = |name: &String| {
-        tokens[name].iter().filter_map(|token| match &token.kind {
-            TokenKind::Identifier(word) => Some(word.as_str()),
-            _ => None,
-        })
-    };
-    let mut contexts = Vec::from_iter(constants.keys().map(|name| {
-        let (replaced, others) = find_configured_values(name, config, &modules);
+    let mut contexts = Vec::from_iter(constants.iter().map(|(name, text)| {
+        let tokens = tokenize_text(text, 0).unwrap_or_default();
+        let others = collect_other_values(config, constants);
+        let replaced = find_replaced_value(name, config, &modules, &others);
         Context {
+            is_selection: is_selection(name, &replaced, config, constants),
             name,
-            text: &constants[name],
+            text,
+            typed: Scalars::read_tokens(&tokens, |_| true),
+            tokens,
             replaced,
             others,
-            words: list_words(name).collect(),
-            set_words: BTreeSet::new(),
             strings: &strings,
             declared_names: &declared_names,
         }
     }));
-    for (index, (name, text)) in constants.iter().enumerate() {
-        if text.contains(['{', '@']) && !contexts[index].replaced.has_only_strings() {
-            let others = contexts.iter_mut().filter(|it| it.name != name);
-            others.for_each(|it| it.set_words.extend(list_words(name)));
-        }
+    for index in 0..contexts.len() {
+        let (name, model_values) = (contexts[index].name, contexts[index].list_declared_values());
+        let others = contexts.iter_mut().filter(|it| it.name != name);
+        others.for_each(|it| it.others.model_values.extend(model_values.clone()));
     }
-    let entries = constants
-        .iter()
-        .zip(contexts)
-        .map(|((name, text), context)| {
-            let value = context.rewrite_value(&tokens[name]).map_err(|reason| {
-                Diagnostic::invalid(
-                    None,
-                    format!("the value of {name}={text} is ambiguous: {reason}"),
-                )
-            })?;
-            Ok((name.clone(), value))
-        });
+    let entries = contexts.iter().map(|context @ Context { name, text, .. }| {
+        let value = context.rewrite_value().map_err(|reason| {
+            Diagnostic::invalid(
+                None,
+                format!("the value of {name}={text} is ambiguous: {reason}"),
+            )
+        })?;
+        Ok(((*name).to_owned(), value))
+    });
     entries.collect()
 }
 
-/// Returns the value of `name` without the option, and those of all other entries of `config`.
-fn find_configured_values(
+/// Returns the values of the entries of `config` that `constants` leave.
+fn collect_other_values(config: &Config, constants: &BTreeMap<String, String>) -> Scalars {
+    let mut others = Scalars::default();
+    (config.overrides.iter())
+        .filter(|entry| !constants.contains_key(&entry.name.text))
+        .for_each(|entry| others.add_entry(entry));
+    others
+}
+
+/// Whether `replaced`, the value of `name`, is a model value of another entry of `config`, which has model
+/// values with `constants` too.
+fn is_selection(
+    name: &str,
+    replaced: &Scalars,
+    config: &Config,
+    constants: &BTreeMap<String, String>,
+) -> bool {
+    let has_model_values = |text: &String| {
+        let tokens = tokenize_text(text, 0).unwrap_or_default();
+        !Scalars::read_tokens(&tokens, |_| true)
+            .model_values
+            .is_empty()
+    };
+    let mut entries = config.overrides.iter().filter(|it| it.name.text != name);
+    !replaced.is_set
+        && entries.any(|entry| {
+            let mut scalars = Scalars::default();
+            scalars.add_entry(entry);
+            !scalars.model_values.is_disjoint(&replaced.model_values)
+                && constants.get(&entry.name.text).is_none_or(has_model_values)
+        })
+}
+
+/// Returns the value that `name` has in `config`, or else in its definition.
+fn find_replaced_value(
     name: &str,
     config: &Config,
     modules: &[&ParsedModule],
-) -> (Scalars, Scalars) {
-    let (mut replaced, mut others) = (Scalars::default(), Scalars::default());
-    let mut definition_name = name.rsplit('!').next();
-    for entry in &config.overrides {
-        match (&entry.replacement, entry.name.text == name) {
-            (Replacement::Value(value), true) => {
+    others: &Scalars,
+) -> Scalars {
+    let (mut replaced, mut definition_name) = (Scalars::default(), name.rsplit('!').next());
+    for entry in config.overrides.iter().filter(|it| it.name.text == name) {
+        match &entry.replacement {
+            Replacement::Definition(target) => definition_name = Some(&target.text),
+            Replacement::Value(value) | Replacement::Item(_, value) => {
                 replaced.add_value(value);
                 definition_name = None;
             }
-            (Replacement::Definition(target), true) => definition_name = Some(&target.text),
-            (Replacement::Value(value) | Replacement::Item(_, value), false) => {
-                others.add_value(value)
-            }
-            _ => {}
         }
     }
-    let literal = modules.iter().find_map(|module| {
+    let body = modules.iter().find_map(|module| {
         let mut definitions = module.list_definitions();
         let definition = definitions.find(|it| Some(&*it.name.text) == definition_name)?;
-        Some(Scalars::read_literal(
-            module.get_tokens(definition.body.span),
-            &others.model_values,
-        ))
+        Some(module.get_tokens(definition.body.span))
     });
-    (literal.flatten().unwrap_or(replaced), others)
+    // `CHOOSE value : value \notin S` is the idiom for a new model value.
+    (body.filter(|it| {
+        it.first()
+            .is_some_and(|it| it.kind != TokenKind::Symbol("CHOOSE"))
+    }))
+    .map_or(replaced, |it| {
+        Scalars::read_tokens(it, |word| others.model_values.contains(word))
+    })
 }
 
 impl Context<'_> {
-    fn rewrite_value(&self, tokens: &[Token]) -> std::result::Result<String, String> {
+    /// Lists the model values that the other options may use. A single word declares none by accident.
+    fn list_declared_values(&self) -> BTreeSet<String> {
+        let is_declaration = self.text.contains('@')
+            || self.text == self.name
+            || self.typed.is_set && !self.replaced.has_only_strings();
+        let words = self.typed.model_values.iter().cloned();
+        (words.filter(|it| is_declaration || self.replaced.model_values.contains(it))).collect()
+    }
+
+    fn rewrite_value(&self) -> Reading {
         let text = self.text;
-        // Such a string may have any characters, as in `read-committed`.
-        if self.replaced.has_only_strings()
-            && !self.replaced.is_set
-            && !text.starts_with(['"', '{', '@'])
-        {
+        // A string need not be one token, as in `read-committed`.
+        let is_plain = (text.chars()).all(|it| it.is_alphanumeric() || "_-+./: ".contains(it));
+        if is_plain && self.replaced.has_only_strings() && !self.replaced.is_set {
             return self.rewrite_word(text);
         }
         let (mut result, mut offset) = (String::new(), 0);
-        for (index, token) in tokens.iter().enumerate() {
+        for (index, token) in self.tokens.iter().enumerate() {
             let range = token.span.start as usize..token.span.end as usize;
-            let is_marked = index > 0 && tokens[index - 1].kind == TokenKind::Symbol("@");
+            let is_marked = index > 0 && self.tokens[index - 1].kind == TokenKind::Symbol("@");
             let is_word = match &token.kind {
                 TokenKind::String(string) => self.check_string(string).map(|()| false)?,
                 TokenKind::Symbol(symbol) => symbol.starts_with(char::is_alphabetic),
@@ -213,18 +256,10 @@ impl Context<'_> {
             || self.replaced.strings.contains(text)
     }
 
-    fn is_model_value(&self, word: &str) -> bool {
-        self.others.model_values.contains(word)
-            || self.replaced.model_values.contains(word)
-            || self.set_words.contains(word) && !is_boolean(word)
-    }
-
     /// Refuses a string in the position of the model value with its text.
     fn check_string(&self, text: &str) -> std::result::Result<(), String> {
-        match self.others.model_values.contains(text)
-            && !self.is_string(text)
-            && !self.replaced.model_values.is_empty()
-        {
+        let is_model_value = self.others.model_values.contains(text) && !self.is_string(text);
+        match is_model_value && !self.replaced.model_values.is_empty() {
             true => Err(format!(
                 "the specification has the model value {text}, but no string \"{text}\"; omit the quotation marks"
             )),
@@ -232,71 +267,78 @@ impl Context<'_> {
         }
     }
 
-    fn rewrite_word(&self, word: &str) -> std::result::Result<String, String> {
-        let quoted = format!("\"{}\"", word.replace('\\', r"\\").replace('"', "\\\""));
-        let refuse = |reason: String| {
-            Err(format!(
-                "{reason}; write {quoted} for a string, with quotation marks that reach fleetcheck, or @{word} for a model value"
-            ))
+    fn rewrite_word(&self, word: &str) -> Reading {
+        let replaced = &self.replaced;
+        let is_configured = self.others.model_values.contains(word);
+        if replaced.model_values.contains(word) {
+            return Ok(word.to_owned());
+        }
+        if replaced.has_only_strings() && self.is_string(word) {
+            return Ok(format!("\"{word}\""));
+        }
+        if !is_configured && (word.parse::<i64>().is_ok() || is_boolean(word)) {
+            return self.rewrite_scalar(word);
+        }
+        let doubt = match is_configured {
+            _ if word == self.name => None,
+            true if replaced.has_only_strings() => {
+                Some(format!("{word} is a model value, but replaces a string"))
+            }
+            true if self.is_string(word)
+                && (replaced.model_values.is_empty() || !replaced.strings.is_empty()) =>
+            {
+                Some(format!("{word} is both a string and a model value"))
+            }
+            true => None,
+            false => self
+                .find_other_meaning(word)
+                .or_else(|| self.find_other_kind(word)),
         };
-        let (replaced, is_string) = (&self.replaced, self.is_string(word));
-        let is_number = word.parse::<i64>().is_ok();
-        let expects_string = replaced.has_only_strings();
-        if self.is_model_value(word) || word == self.name && !(expects_string && is_string) {
-            return match is_string && replaced.model_values.is_empty() && word != self.name {
-                true => refuse(format!("{word} is both a string and a model value")),
-                false => Ok(word.to_owned()),
-            };
-        }
-        if is_number || is_boolean(word) {
-            let is_alike = |it: &String| is_boolean(it) || is_number && it.parse::<i64>().is_ok();
-            if !expects_string || !is_string && !replaced.strings.iter().any(is_alike) {
-                let is_whole_value = word == self.text && word.parse::<bool>().is_ok();
-                // The parser accepts `true` and `false`, but not within a set.
-                return Ok(match is_whole_value {
-                    true => word.to_owned(),
-                    false => word.to_ascii_uppercase(),
-                });
-            }
-        }
-        if is_string && (expects_string || replaced.strings.contains(word)) {
-            return Ok(quoted);
-        }
-        // A set of model values may grow by a name that occurs elsewhere, such as a PlusCal label.
-        let is_sibling = replaced.is_set
-            && (replaced.model_values.iter()).any(|it| self.words.contains(it.as_str()));
-        if let Some(reason) = self.find_other_meaning(word, is_sibling) {
-            return refuse(reason);
-        }
-        let is_shared = |name: &String| self.others.model_values.contains(name);
-        match replaced {
-            _ if expects_string => Ok(quoted),
-            _ if is_sibling => Ok(word.to_owned()),
-            Scalars {
-                has_numbers_or_booleans: true,
-                ..
-            } if replaced.model_values.is_empty() => refuse(format!(
-                "{word} is no number, no Boolean and no model value of the configuration"
+        match doubt {
+            Some(reason) => Err(format!(
+                "{reason}; write \"{word}\" for a string, with quotation marks that reach fleetcheck, \
+                 or @{word} for a model value"
             )),
-            Scalars { is_set: false, .. } if replaced.model_values.iter().any(is_shared) => {
-                refuse(format!("{word} is no model value of the configuration"))
-            }
-            _ => Ok(word.to_owned()),
+            None if replaced.has_only_strings() && word != self.name => Ok(format!("\"{word}\"")),
+            None => Ok(word.to_owned()),
         }
     }
 
+    /// `word` is a number or a Boolean.
+    fn rewrite_scalar(&self, word: &str) -> Reading {
+        let is_alike = |it: &String| match is_boolean(word) {
+            true => is_boolean(it),
+            false => it.parse::<i64>().is_ok(),
+        };
+        if self.is_selection {
+            Err(format!(
+                "{word} replaces a model value that another constant has, and differs from all of them"
+            ))
+        } else if self.replaced.has_only_strings() && self.replaced.strings.iter().any(is_alike) {
+            Ok(format!("\"{word}\""))
+        } else if word == self.text && word.parse::<bool>().is_ok() {
+            // The parser accepts `true` and `false`, but not within a set.
+            Ok(word.to_owned())
+        } else {
+            Ok(word.to_ascii_uppercase())
+        }
+    }
+
+    /// Whether a set keeps one of its model values. It may then gain a name that occurs elsewhere, such as
+    /// a PlusCal label.
+    fn is_extension(&self) -> bool {
+        self.replaced.is_set
+            && self.replaced.strings.is_empty()
+            && !(self.replaced.model_values).is_disjoint(&self.typed.model_values)
+    }
+
     /// Describes what else the user may have meant by `word`, which is no known model value.
-    fn find_other_meaning(&self, word: &str, is_sibling: bool) -> Option<String> {
-        let has_similar_sibling = (self
-            .replaced
-            .model_values
-            .iter()
-            .chain(&self.replaced.strings))
-        .any(|it| {
-            self.replaced.is_set && self.words.contains(it.as_str()) && is_similar_name(word, it)
-        });
+    fn find_other_meaning(&self, word: &str) -> Option<String> {
+        let (replaced, words) = (&self.replaced, &self.typed.model_values);
+        let has_similar_sibling = (replaced.model_values.iter().chain(&replaced.strings))
+            .any(|it| replaced.is_set && words.contains(it) && is_similar_name(word, it));
         let is_near = |name: &&str| {
-            !self.words.contains(name)
+            !words.contains(*name)
                 && (name.eq_ignore_ascii_case(word)
                     || !has_similar_sibling && is_misspelling(word, name))
         };
@@ -309,7 +351,7 @@ impl Context<'_> {
         {
             return Some(format!("{word} resembles the model value {name}"));
         }
-        if is_sibling {
+        if self.is_extension() {
             return None;
         }
         if self.is_string(word) {
@@ -321,10 +363,22 @@ impl Context<'_> {
             ));
         }
         let mut strings =
-            (self.strings.iter().copied()).chain(self.replaced.strings.iter().map(String::as_str));
-        let may_be_string =
-            self.replaced.model_values.is_empty() || !self.replaced.strings.is_empty();
+            (self.strings.iter().copied()).chain(replaced.strings.iter().map(String::as_str));
+        let may_be_string = replaced.model_values.is_empty() || !replaced.strings.is_empty();
         (strings.find(|it| may_be_string && is_near(it)))
             .map(|text| format!("{word} resembles the string \"{text}\""))
+    }
+
+    /// Describes why the replaced value suggests that `word` is no new model value.
+    fn find_other_kind(&self, word: &str) -> Option<String> {
+        let (replaced, typed) = (&self.replaced, &self.typed);
+        // Model values may replace the numbers that identify processes.
+        let is_set_of_names = typed.is_set && !typed.has_numbers;
+        let is_unexpected = self.is_selection
+            || replaced.model_values.is_empty()
+                && (replaced.has_booleans
+                    || (replaced.has_numbers || replaced.is_computed) && !is_set_of_names)
+            || !replaced.strings.is_empty() && !replaced.has_only_strings();
+        is_unexpected.then(|| format!("{word} is no model value of the configuration"))
     }
 }

@@ -38,6 +38,7 @@ fn a_bare_word_has_the_kind_of_the_value_that_it_replaces() {
         ("Version", "2", r#""2""#),
         ("Nodes", "{n1, n2, n3}", "{n1, n2, n3}"),
         ("Nodes", "{1, 2}", "{1, 2}"),
+        ("Levels", "{none, other}", r#"{"none", "other"}"#),
         ("Leader", "n2", "n2"),
         ("Leader", "Nil", "Nil"),
         ("Leader", "@nobody", "@nobody"),
@@ -74,6 +75,10 @@ fn an_ambiguous_word_is_refused_with_both_spellings() {
         ("Leader=n9", "n9"),
         ("Nodes={N1, N2}", "N1"),
         ("Count=three", "three"),
+        ("Indirect=snapshot", "snapshot"),
+        ("Isolation=n1", "n1"),
+        ("Leader=m9' --const 'Nodes={m1, m2}", "m9"),
+        ("Leader=n2' --const 'Nodes={n1, n3}", "n2"),
         ("Flags={yes}", "yes"),
     ] {
         let output = sandbox.run_command(&format!("check Main.tla --const '{assignment}'"), 2);
@@ -82,6 +87,18 @@ fn an_ambiguous_word_is_refused_with_both_spellings() {
     }
     let output = sandbox.run_command(r#"check Main.tla --const 'Leader="n2"'"#, 2);
     assert_contains(&output.stderr, "omit the quotation marks");
+    for assignment in [
+        "Leader=1",
+        r#""Isolation='read_committed'""#,
+        "Isolation=a,b",
+    ] {
+        sandbox.run_command(&format!("check Main.tla --const {assignment}"), 2);
+    }
+    sandbox.run_command("check Main.tla --const Leader=1 --const 'Nodes={1, 2}'", 0);
+    sandbox.run_command(
+        "check Main.tla --const Leader=m2 --const 'Nodes={m1, m2}'",
+        0,
+    );
 }
 
 /// `Holds` of the module `Crashes` fails if its `MaxCrashes` is 1.

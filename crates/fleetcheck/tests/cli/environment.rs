@@ -1,5 +1,6 @@
 //! `IOEnv` has the variables that the specification names, and no others.
 
+use fleetcheck_job::RunSpec;
 use serde_json::json;
 
 use crate::doubts::{create_sandbox, write_suite};
@@ -118,4 +119,15 @@ fn every_command_reads_the_environment_and_a_schedule_holds_it() {
     sandbox.write_file("log.ndjson", r#"{"rule": "Next"}"#);
     run_with_bound(&sandbox, "validate Main.tla log.ndjson", "1", 0);
     run_with_bound(&sandbox, "validate Main.tla log.ndjson", "0", 1);
+}
+
+#[test]
+fn a_run_with_another_environment_has_another_identity() {
+    let create_spec = |value: &str| RunSpec {
+        environment: [("BOUND".to_owned(), Some(value.to_owned()))].into(),
+        ..RunSpec::new("Main.tla", "")
+    };
+    let (first, second) = (create_spec("1"), create_spec("2"));
+    assert!(!first.is_same_request(&second));
+    assert_ne!(first.compute_identity("1"), second.compute_identity("1"));
 }

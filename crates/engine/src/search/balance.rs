@@ -288,7 +288,7 @@ impl Balancer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::search::ledger::Level;
+    use crate::search::levels::Level;
 
     /// Returns the shares, relative to the mean, after levels of `level_counts` states in which
     /// the members took `seconds` for equal work.

@@ -24,21 +24,6 @@ const MIN_GROWTH_FOR_PARTS: f64 = 0.5;
 const MIN_GROWTH_FOR_ENCODING: f64 = 2.0;
 const ENCODING_GROWTH_FACTOR: u64 = 5;
 
-/// Shards of different keys have nothing in common.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct OwnershipKey {
-    /// The number of earlier keys of the strategy.
-    pub sequence: u32,
-    pub bits: KeyBits,
-}
-
-impl OwnershipKey {
-    pub fn replace_bits(&mut self, bits: KeyBits) {
-        self.sequence += u32::from(bits != self.bits);
-        self.bits = bits;
-    }
-}
-
 /// What one member derives from the sample of all.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct DistributionProposal {

@@ -5,45 +5,16 @@ use std::sync::Arc;
 use fleetcheck_flat::CodecSummary;
 use serde::{Deserialize, Serialize};
 
-use super::distribution::OwnershipKey;
 use super::findings::{Candidate, Findings, Statistics};
-use super::levels::{Levels, PAGE_LENGTH, UNCOMPRESSED_LEVEL_COUNT};
-use super::numbering::Numbering;
-use super::report::LevelReport;
+use super::level_report::LevelReport;
+use super::levels::{Level, Levels, PAGE_LENGTH, UNCOMPRESSED_LEVEL_COUNT};
+use super::shard_map::OwnershipKey;
 use super::weight::Weight;
 use crate::error::ensure;
 use crate::{
     CountChecksum, EngineError, LedgerEntry, LedgerTail, LedgerUpdate, LevelPage, SearchOrder,
     Strategy, count_ledger_levels, find_current_entries,
 };
-
-/// One level, or a member's part of it.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Level {
-    /// The stored states: representatives in the flat space, concrete states in the layered one.
-    pub count_checksum: CountChecksum,
-    pub entry_count: u64,
-    /// The number of orbits times [`Ledger::weight_divisor`].
-    pub state_weight: Weight,
-    /// The most successors of one state, if entries have origins.
-    pub max_successor_count: u64,
-    /// Set when the ledger closes the level.
-    pub numbering: Numbering,
-}
-
-impl Level {
-    pub fn merge(&mut self, other: Self) {
-        self.count_checksum += other.count_checksum;
-        self.entry_count += other.entry_count;
-        self.state_weight += other.state_weight;
-        self.max_successor_count = self.max_successor_count.max(other.max_successor_count);
-    }
-
-    /// Returns the numbering of the next level, if this one has `numbering`.
-    pub fn get_next_numbering(&self, numbering: Numbering) -> Numbering {
-        numbering.advance_level(self.count_checksum.count, self.max_successor_count)
-    }
-}
 
 /// The closed levels of one strategy. They are a function of the problem and the strategy, so the
 /// longest ledger of the greatest strategy is valid for all members.

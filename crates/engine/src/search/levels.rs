@@ -10,8 +10,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::ledger::Level;
 use super::numbering::Numbering;
+use super::weight::Weight;
 use crate::compressed::Compressed;
 use crate::error::ensure;
 use crate::{CountChecksum, EngineError};
@@ -21,6 +21,34 @@ pub const PAGE_LENGTH: usize = 1 << 10;
 pub const UNCOMPRESSED_LEVEL_COUNT: usize = 32 * PAGE_LENGTH;
 /// Neither are the last levels.
 const MIN_RECENT_LEVEL_COUNT: usize = 16;
+
+/// One level, or a member's part of it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Level {
+    /// The stored states: representatives in the flat space, concrete states in the layered one.
+    pub count_checksum: CountChecksum,
+    pub entry_count: u64,
+    /// The number of orbits times `Ledger::weight_divisor`.
+    pub state_weight: Weight,
+    /// The most successors of one state, if entries have origins.
+    pub max_successor_count: u64,
+    /// Set when the ledger closes the level.
+    pub numbering: Numbering,
+}
+
+impl Level {
+    pub fn merge(&mut self, other: Self) {
+        self.count_checksum += other.count_checksum;
+        self.entry_count += other.entry_count;
+        self.state_weight += other.state_weight;
+        self.max_successor_count = self.max_successor_count.max(other.max_successor_count);
+    }
+
+    /// Returns the numbering of the next level, if this one has `numbering`.
+    pub fn get_next_numbering(&self, numbering: Numbering) -> Numbering {
+        numbering.advance_level(self.count_checksum.count, self.max_successor_count)
+    }
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CompressedPage {

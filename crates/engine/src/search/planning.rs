@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use super::forecast::estimate_steady_growth;
 use super::ledger::Ledger;
+use super::merge::Merge;
 use super::placement::Capacity;
 use super::policy::{
     Decision, Event, Fleet, Observation, PlanningTask, Position, Promise, select_space,
 };
-use super::report::Merge;
 use crate::error::Interruption;
 use crate::{EngineError, Hook, Problem, Reduction, SearchOrder, Strategy};
 

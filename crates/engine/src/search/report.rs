@@ -4,62 +4,22 @@ use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 use std::ops::{AddAssign, SubAssign};
 
-use fleetcheck_flat::{CodecSummary, NewValues};
+use fleetcheck_flat::NewValues;
 use fleetcheck_liveness::LeastState;
 use serde::{Deserialize, Serialize};
 
-use super::distribution::{DistributionProposal, OwnershipKey};
-use super::findings::{Findings, keep_least};
-use super::ledger::{Ledger, Level};
-use super::load::{Costs, Effort, Load};
+use super::distribution::DistributionProposal;
+use super::findings::Findings;
+use super::ledger::Ledger;
+use super::level_report::LevelReport;
+use super::load::{Costs, Effort};
+use super::merge::Merge;
 use super::numbering::RankReport;
 use super::placement::{Capacity, Piece};
 use super::planning::{PlanReport, PlanningSchedule};
-use super::shard_map::Assignment;
-use super::weight::Weight;
+use super::shard_map::{Assignment, OwnershipKey};
 use crate::error::Interruption;
 use crate::{CountChecksum, EngineError, ViolationKind};
-
-/// A result that the threads of a member, and the members, combine.
-pub trait Merge: Default + Send {
-    fn merge(&mut self, other: Self);
-}
-
-impl Merge for () {
-    fn merge(&mut self, (): Self) {}
-}
-
-impl<T: Send> Merge for Vec<T> {
-    fn merge(&mut self, other: Self) {
-        self.extend(other);
-    }
-}
-
-/// The least value wins.
-impl<T: Ord + Send> Merge for Option<T> {
-    fn merge(&mut self, other: Self) {
-        keep_least(self, other);
-    }
-}
-
-impl<A: Merge, B: Merge> Merge for (A, B) {
-    fn merge(&mut self, other: Self) {
-        self.0.merge(other.0);
-        self.1.merge(other.1);
-    }
-}
-
-impl Merge for LeastState {
-    fn merge(&mut self, other: Self) {
-        LeastState::merge(self, other);
-    }
-}
-
-impl Merge for CountChecksum {
-    fn merge(&mut self, other: Self) {
-        *self += other;
-    }
-}
 
 /// The number of messages between shards, and a checksum of the batches that carry them between
 /// members.
@@ -221,38 +181,6 @@ impl InventoryReport {
 pub struct SeedReport {
     pub covers: Vec<u8>,
     pub failed_start_state: Option<(u32, ViolationKind)>,
-}
-
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct LevelReport {
-    /// For each level of the round, what was inserted and what was expanded. Only a search on a
-    /// single shard has more than one.
-    pub levels: Vec<(Level, CountChecksum)>,
-    pub findings: Findings,
-    /// The firings from all `levels` but the last, if `Problem::omits_last_firings`.
-    pub earlier_rule_weights: Vec<Weight>,
-    pub weight_divisor: u128,
-    pub load: Load,
-    /// The greatest of the members' codecs.
-    pub codec: Option<CodecSummary>,
-    pub stolen_chunk_count: u64,
-}
-
-impl Merge for LevelReport {
-    fn merge(&mut self, mut other: Self) {
-        let level_count = self.levels.len().max(other.levels.len());
-        self.levels.resize_with(level_count, Default::default);
-        for (level, (inserted, expanded)) in self.levels.iter_mut().zip(other.levels) {
-            level.0.merge(inserted);
-            level.1 += expanded;
-        }
-        self.findings.drain_from(&mut other.findings);
-        (self.earlier_rule_weights).append(&mut other.earlier_rule_weights);
-        self.weight_divisor = self.weight_divisor.max(other.weight_divisor);
-        self.load.merge(other.load);
-        self.codec = self.codec.take().max(other.codec);
-        self.stolen_chunk_count += other.stolen_chunk_count;
-    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

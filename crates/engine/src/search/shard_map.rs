@@ -3,11 +3,27 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use fleetcheck_flat::KeyBits;
 use serde::{Deserialize, Serialize};
 
 /// Placement hashes lie in `0..HASH_LIMIT`.
 pub const HASH_LIMIT: u64 = 1 << 48;
 pub const MAX_SHARD_COUNT: usize = 1 << 16;
+
+/// Shards of different keys have nothing in common.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OwnershipKey {
+    /// The number of earlier keys of the strategy.
+    pub sequence: u32,
+    pub bits: KeyBits,
+}
+
+impl OwnershipKey {
+    pub fn replace_bits(&mut self, bits: KeyBits) {
+        self.sequence += u32::from(bits != self.bits);
+        self.bits = bits;
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {

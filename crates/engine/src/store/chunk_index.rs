@@ -9,10 +9,18 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::directory::Importance;
-use super::history::ChunkHeader;
 use super::record_file::RecordFile;
+use crate::CountChecksum;
 
 const PAGE_LENGTH: usize = 64;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkHeader {
+    pub level: u32,
+    pub entry_count: u32,
+    /// In the last chunk of a level, the states of the shard through that level.
+    pub total: Option<CountChecksum>,
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Chunk {

@@ -7,9 +7,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
-use super::chunk_index::{Chunk, ChunkIndex};
+use super::chunk_index::{Chunk, ChunkHeader, ChunkIndex};
 use super::directory::Importance;
 use super::record_file::RecordFile;
 use crate::CountChecksum;
@@ -23,14 +21,6 @@ const MAX_UNPACKED_WORDS: usize = 1 << 17;
 const ALLOCATION_BYTES: usize = 16;
 /// Chunks are written together until they have this size.
 const WRITE_BYTES: usize = 1 << 18;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChunkHeader {
-    pub level: u32,
-    pub entry_count: u32,
-    /// In the last chunk of a level, the states of the shard through that level.
-    pub total: Option<CountChecksum>,
-}
 
 /// Lets any thread read a chunk without the shard's lock.
 #[derive(Clone)]

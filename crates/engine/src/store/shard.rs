@@ -14,8 +14,9 @@ use super::memory::{MemoryAccount, MemoryBudget, Pressure, Workspace, describe_s
 use super::partitions::{Partitions, read_table, write_table};
 use super::record_file::RecordFile;
 use crate::error::{Interruption, RoundResult, ensure};
-use crate::search::ledger::Level;
-use crate::search::report::{AuditReport, Merge};
+use crate::search::levels::Level;
+use crate::search::merge::Merge;
+use crate::search::report::AuditReport;
 use crate::space::StateSpace;
 use crate::{CountChecksum, Hook};
 

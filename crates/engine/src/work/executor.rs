@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use super::stealing::ChunkQueue;
 use crate::search::Search;
-use crate::search::distribution::OwnershipKey;
 use crate::search::report::Report;
+use crate::search::shard_map::OwnershipKey;
 use crate::store::batch_store::RoundBatches;
 use crate::store::checkpoint::SavedShard;
 use crate::{EngineError, Outbox};

@@ -9,8 +9,7 @@ use foldhash::HashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Hook;
-use crate::search::distribution::OwnershipKey;
-use crate::search::shard_map::{Assignment, ShardMap};
+use crate::search::shard_map::{Assignment, OwnershipKey, ShardMap};
 use crate::space::StateSpace;
 use crate::store::history::ChunkSlice;
 use crate::store::{OwnedShard, Storage};

@@ -10,7 +10,7 @@ use super::router::Destinations;
 use super::threads::{ThreadState, Threads};
 use super::wire;
 use crate::error::RoundResult;
-use crate::search::report::Merge;
+use crate::search::merge::Merge;
 use crate::space::StateSpace;
 use crate::store::OwnedShard;
 use crate::store::batch_store::RoundBatches;

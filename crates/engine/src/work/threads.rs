@@ -15,7 +15,7 @@ use super::wire;
 use crate::error::{RoundError, RoundResult};
 use crate::search::findings::Findings;
 use crate::search::load::Costs;
-use crate::search::report::Merge;
+use crate::search::merge::Merge;
 use crate::space::StateSpace;
 use crate::{EngineError, Hook, catch_panic};
 

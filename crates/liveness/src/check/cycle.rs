@@ -11,8 +11,7 @@ use fleetcheck_model::{
 use serde::{Deserialize, Serialize};
 
 use super::fixpoint::{get_cyclic_steps, get_target};
-use super::path::{Path, PathSearch};
-use super::trace::{extend_path, select_least_state};
+use super::path::{Path, PathSearch, extend_path, select_least_state};
 use crate::evaluator::{PredicateEvaluator, StepLabel};
 use crate::operation::{Operation, Register, Search, Sources, Target};
 use crate::{Problem, Result, create_internal_error};

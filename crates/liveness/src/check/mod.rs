@@ -5,8 +5,9 @@ mod cycle;
 pub(crate) mod fixpoint;
 mod goal;
 mod path;
+pub(crate) mod pattern;
 mod progress;
-pub(crate) mod query;
+mod query;
 mod schedule;
 mod trace;
 

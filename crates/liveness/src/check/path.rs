@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Next;
-use crate::operation::{Operation, Report, Search, Sources};
+use crate::operation::{Operation, Register, Report, Search, Sources, Steps, Target};
 use crate::{Result, create_internal_error};
 
 pub type Path = Vec<Vec<u64>>;
@@ -85,4 +85,21 @@ impl PathSearch {
         }
         .into())
     }
+}
+
+/// Starts a search for the least of `sources` that lies in `register`.
+pub fn select_least_state(sources: Sources, register: Register) -> (PathSearch, Operation) {
+    let search = Search {
+        scope: register,
+        steps: Steps::default(),
+        target: Target::In(register),
+        is_symmetric: false,
+    };
+    PathSearch::start(sources, search, 0)
+}
+
+/// Appends `path`, which may begin with the last state of `states`.
+pub fn extend_path(states: &mut Path, path: Path) {
+    let skipped_count = usize::from(states.last() == path.first());
+    states.extend(path.into_iter().skip(skipped_count));
 }

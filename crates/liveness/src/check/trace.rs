@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::Next;
 use super::cycle::{CycleSearch, list_successors};
-use super::path::{Path, PathSearch};
-use super::query::Pattern;
+use super::path::{Path, PathSearch, extend_path, select_least_state};
+use super::pattern::Pattern;
 use crate::evaluator::PredicateEvaluator;
-use crate::operation::{Operation, Register, Report, Search, Sources, Steps, Target};
+use crate::operation::{Operation, Register, Report, Search, Sources, Target};
 use crate::{Problem, Result, create_internal_error};
 
 /// The purpose of the running path search.
@@ -47,17 +47,6 @@ fn search_stage(
         is_symmetric: false,
     };
     PathSearch::start(sources, search, usize::MAX)
-}
-
-/// Starts a search for the least of `sources` that lies in `register`.
-pub fn select_least_state(sources: Sources, register: Register) -> (PathSearch, Operation) {
-    let search = Search {
-        scope: register,
-        steps: Steps::default(),
-        target: Target::In(register),
-        is_symmetric: false,
-    };
-    PathSearch::start(sources, search, 0)
 }
 
 impl Trace {
@@ -179,10 +168,4 @@ impl Trace {
             target,
         ))
     }
-}
-
-/// Appends `path`, which may begin with the last state of `states`.
-pub fn extend_path(states: &mut Path, path: Path) {
-    let skipped_count = usize::from(states.last() == path.first());
-    states.extend(path.into_iter().skip(skipped_count));
 }

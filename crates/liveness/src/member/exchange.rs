@@ -1,107 +1,16 @@
-//! The batches between members.
+//! Applies the batches of other members, and keeps their replicas up to date.
 
 use std::sync::atomic::Ordering::Relaxed;
-
-use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
 use super::graph::Subscriptions;
 use super::host::Record;
 use super::node::is_empty;
+use super::outbox::{Channel, MessageBatch};
 use super::threads::{Threads, Worker};
 use super::{Round, search};
 use crate::operation::Register;
 use crate::space::Column;
 use crate::{NodeSpace, Result, create_internal_error};
-
-/// The messages in a batch. A thread buffers one batch per member.
-const BATCH_LENGTH: usize = 1024;
-/// A batch of wide cores ends after this many words instead.
-const BATCH_WORDS: usize = 1 << 15;
-
-/// A message has one number, and perhaps a core and sets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Channel {
-    /// The index of a replica on the given member, and its core.
-    Subscriptions(u32),
-    /// The index of a replica, its region and its open states.
-    Updates,
-    /// 0, a core and states for the next level of the path search.
-    Successors,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Batch<Sets> {
-    /// In a sent batch, each is the difference from the previous one.
-    numbers: Vec<u32>,
-    cores: Vec<u64>,
-    sets: Sets,
-}
-
-#[derive(Default)]
-pub struct Outbox<Set> {
-    batches: FxHashMap<(u32, Channel), Batch<Vec<Set>>>,
-}
-
-impl<Set: Copy + Default> Outbox<Set> {
-    pub fn send_message<S: NodeSpace<Set = Set>>(
-        &mut self,
-        context: &mut S::Context,
-        round: Round<S>,
-        address: (u32, Channel),
-        (number, core, sets): (u32, &[u64], &[Set]),
-    ) -> Result {
-        let batch = self.batches.entry(address).or_default();
-        batch.numbers.push(number);
-        batch.cores.extend_from_slice(core);
-        batch.sets.extend_from_slice(sets);
-        match batch.numbers.len() < BATCH_LENGTH && batch.cores.len() < BATCH_WORDS {
-            true => Ok(()),
-            false => send_batch(context, round, address, std::mem::take(batch)),
-        }
-    }
-
-    pub fn send_all_batches<S: NodeSpace<Set = Set>>(
-        &mut self,
-        context: &mut S::Context,
-        round: Round<S>,
-    ) -> Result {
-        let mut batches = self
-            .batches
-            .drain()
-            .filter(|(_, batch)| !batch.numbers.is_empty());
-        batches.try_for_each(|(address, batch)| send_batch(context, round, address, batch))
-    }
-}
-
-fn send_batch<S: NodeSpace>(
-    context: &mut S::Context,
-    round: Round<S>,
-    (member, channel): (u32, Channel),
-    batch: Batch<Vec<S::Set>>,
-) -> Result {
-    let Batch {
-        mut numbers,
-        cores,
-        sets,
-    } = batch;
-    (1..numbers.len())
-        .rev()
-        .for_each(|index| numbers[index] = numbers[index].wrapping_sub(numbers[index - 1]));
-    let sets = round.space.encode_sets(context, &sets)?;
-    let bytes = postcard::to_stdvec(&(
-        channel,
-        Batch {
-            numbers,
-            cores,
-            sets,
-        },
-    ));
-    round
-        .host
-        .send_batch(member, bytes.expect("a batch is serializable"));
-    Ok(())
-}
 
 /// Applies a batch of another member. Successors count only if the path search `continues`.
 pub fn receive_batch<S: NodeSpace>(
@@ -113,7 +22,7 @@ pub fn receive_batch<S: NodeSpace>(
     let create_error = || create_internal_error("a batch is malformed");
     let (
         channel,
-        Batch::<Vec<u8>> {
+        MessageBatch::<Vec<u8>> {
             mut numbers,
             cores,
             sets,

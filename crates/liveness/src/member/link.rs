@@ -8,14 +8,14 @@ use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 
 use super::block::{BlockView, Edge, MAX_NODE_COUNT};
-use super::exchange::Channel;
 use super::host::Record;
 use super::index::NO_NODE;
 use super::node::{Visitor, is_empty};
+use super::outbox::Channel;
 use super::steps::{ALL_GOALS, BlockSteps};
 use super::threads::Worker;
 use super::{Entries, Round};
-use crate::check::query::Pattern;
+use crate::check::pattern::Pattern;
 use crate::operation::Register;
 use crate::space::{Column, Usage};
 use crate::{Error, NodeSpace, Problem, Result};

@@ -12,6 +12,7 @@ mod index;
 mod link;
 mod node;
 mod obligations;
+mod outbox;
 mod search;
 mod solve;
 mod steps;

@@ -1,9 +1,9 @@
 //! The levels of a breadth-first search through the graph.
 
 use super::block::BlockView;
-use super::exchange::Channel;
 use super::graph::Graph;
 use super::node::{Visitor, is_empty};
+use super::outbox::Channel;
 use super::threads::{Threads, Worker};
 use super::{Entries, Environment, Round};
 use crate::operation::{Register, Search, Sources};

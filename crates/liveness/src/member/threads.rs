@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::Round;
-use super::exchange::Outbox;
+use super::outbox::Outbox;
 use crate::{Error, NodeSpace, Report, Result};
 
 /// Tasks run on the calling thread until they have taken this long, since waking others costs more.

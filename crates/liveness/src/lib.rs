@@ -11,6 +11,7 @@
 //! | `check` | The state machine that selects each round's [`Operation`]s. Every member runs a copy. |
 //! | `member` | Runs an operation on one member's part of the graph |
 //! | `space` | The two representations of a node's states |
+//! | `thread_pool` | Runs tasks on a member's threads, also for the search |
 
 mod check;
 mod evaluator;
@@ -19,6 +20,7 @@ mod member;
 mod operation;
 mod problem;
 mod space;
+mod thread_pool;
 
 pub use check::{Check, Progress, Violation, ViolationKind};
 pub use least_state::{LeastState, OrbitFallback};
@@ -26,6 +28,7 @@ pub use member::{Entries, Host, Member};
 pub use operation::{Operation, Report};
 pub use problem::{PlantedFault, Problem};
 pub use space::{FlatNodes, LayeredNodes, NodeSpace};
+pub use thread_pool::{ThreadControl, ThreadPool, ThreadResults};
 
 use fleetcheck_sets::SetError;
 

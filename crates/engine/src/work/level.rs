@@ -135,7 +135,7 @@ fn create_report<S: StateSpace>(
     expanded: CountChecksum,
 ) -> LevelReport {
     let mut report = LevelReport::default();
-    for state in round.threads.iterate_states() {
+    for state in round.threads.pool.iterate_states() {
         report.findings.drain_from(&mut state.findings);
     }
     inserted.state_weight = report.findings.state_weight;
@@ -268,8 +268,8 @@ fn take_frontiers<S: StateSpace>(
     level: u32,
     entry_count: u64,
 ) -> Option<Vec<Option<Frontier>>> {
-    let mut frontiers = Vec::from_iter((0..round.threads.get_thread_count()).map(|_| None));
-    for state in round.threads.iterate_states() {
+    let mut frontiers = Vec::from_iter((0..round.threads.pool.get_thread_count()).map(|_| None));
+    for state in round.threads.pool.iterate_states() {
         frontiers[state.index] = state.frontier.take().filter(|it| it.level == level);
     }
     let tasks = frontiers.iter().flatten().flat_map(|it| &it.tasks);
@@ -284,7 +284,7 @@ fn expand_frontiers<S: StateSpace>(
     step: LevelStep,
 ) -> RoundResult<CountChecksum> {
     let (destinations, space) = (round.destinations, round.destinations.space);
-    let mut lists = vec![Vec::new(); round.threads.get_thread_count()];
+    let mut lists = vec![Vec::new(); round.threads.pool.get_thread_count()];
     match &mut frontiers {
         None => lists[0] = round.split_chunks(chunks),
         Some(frontiers) => {
@@ -295,7 +295,7 @@ fn expand_frontiers<S: StateSpace>(
     }
     let (queues, shards) = (TaskQueues::new(lists.into_iter()), destinations.shards);
     let has_started =
-        Vec::from_iter((0..round.threads.get_thread_count()).map(|_| AtomicBool::new(false)));
+        Vec::from_iter((0..round.threads.pool.get_thread_count()).map(|_| AtomicBool::new(false)));
     let result = (round.threads).run_until_idle(usize::MAX, destinations, |state| {
         let (task, mut entries) = (queues.pop_task(state.index)?, Vec::new());
         if !has_started[state.index].swap(true, Relaxed) {
@@ -311,7 +311,7 @@ fn expand_frontiers<S: StateSpace>(
         };
         Some(expand_task())
     });
-    for state in round.threads.iterate_states() {
+    for state in round.threads.pool.iterate_states() {
         state.frontier = state.router.frontier.take().filter(|_| result.is_ok());
     }
     result

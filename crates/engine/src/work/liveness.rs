@@ -85,7 +85,7 @@ fn load_graph<S: StateSpace>(round: &mut Round<S>) -> RoundResult<LivenessGraph<
     };
     let host = EngineHost::new(destinations, &storage, &[]);
     let entry_count = shards.measure_shards().0.into_iter().sum::<u64>() as usize;
-    let thread_count = round.threads.get_thread_count();
+    let thread_count = round.threads.pool.get_thread_count();
     let member = Member::new(space.create_nodes()?, thread_count, entry_count, &host)?;
     round.visit_shards(|state, shard| {
         shard.states.lock().spill_if_over_budget(&mut state.context)
@@ -114,8 +114,8 @@ fn load_graph<S: StateSpace>(round: &mut Round<S>) -> RoundResult<LivenessGraph<
     round.visit_shards(|state, shard| {
         shard.states.lock().spill_if_over_budget(&mut state.context)
     })?;
-    // The check has threads of its own.
-    round.threads.stop_threads();
+    // The check has a pool of its own, with larger stacks.
+    round.threads.pool.stop_threads();
     Ok(LivenessGraph { member, storage })
 }
 

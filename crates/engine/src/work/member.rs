@@ -114,7 +114,7 @@ impl<S: StateSpace> ShardExecutor<S> {
             _ => result,
         };
         let mut report = Report::default();
-        for state in self.threads.iterate_states() {
+        for state in self.threads.pool.iterate_states() {
             let remote_count = std::mem::take(&mut state.router.remote_count);
             state.costs.local_count = state.router.sent.count.saturating_sub(remote_count);
             report.costs.merge(std::mem::take(&mut state.costs));

@@ -65,7 +65,7 @@ impl<S: StateSpace> Round<'_, S> {
     /// Cuts `chunks` so that every thread gets several.
     pub fn split_chunks(&self, chunks: Vec<ChunkSlice>) -> Vec<ChunkSlice> {
         let entry_count: usize = chunks.iter().map(|chunk| chunk.range.len()).sum();
-        let task_count = TASKS_PER_THREAD * self.threads.get_thread_count();
+        let task_count = TASKS_PER_THREAD * self.threads.pool.get_thread_count();
         let task_length = (entry_count / task_count).clamp(S::MIN_TASK_LENGTH, S::MAX_TASK_LENGTH);
         let mut slices = Vec::new();
         for ChunkSlice { source, range } in chunks {

@@ -1,20 +1,17 @@
 //! Runs tasks on a member's threads, and collects garbage between them.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use crossbeam_utils::CachePadded;
 use fleetcheck_model::ir::RECURSION_STACK_BYTES;
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::Round;
 use super::outbox::Outbox;
+use crate::thread_pool::{MIN_WORK_PER_THREAD, ThreadControl, ThreadPool};
 use crate::{Error, NodeSpace, Report, Result};
 
-/// Tasks run on the calling thread until they have taken this long, since waking others costs more.
-const MIN_PARALLEL_WORK: Duration = Duration::from_micros(200);
 const MIN_PARALLEL_LENGTH: usize = 1 << 16;
 
 /// The caches, buffers and results of one thread.
@@ -32,12 +29,8 @@ pub struct Worker<S: NodeSpace> {
     pub received_nodes: Vec<u32>,
 }
 
-type Slot<S> = CachePadded<Mutex<Option<Worker<S>>>>;
-
 pub struct Threads<S: NodeSpace> {
-    /// Workers and threads are created when they are first needed.
-    workers: Vec<Slot<S>>,
-    pool: Option<ThreadPool>,
+    pool: ThreadPool<Worker<S>>,
     /// The duration of the longest recent task. If it is long, the next call starts all threads.
     task_duration: Duration,
     /// The value of [`Self::count_visits`] from which a fixpoint is finished by a decomposition, so
@@ -51,30 +44,28 @@ struct Queue {
     next_task: AtomicUsize,
     /// The tasks that ran out of memory, which run again after a garbage collection.
     failed_tasks: Mutex<Vec<usize>>,
-    is_paused: AtomicBool,
     max_task_nanos: AtomicUsize,
 }
 
 impl<S: NodeSpace> Threads<S> {
     pub fn new(thread_count: usize) -> Self {
         Self {
-            workers: (0..thread_count).map(|_| Slot::default()).collect(),
-            pool: None,
+            pool: ThreadPool::new(thread_count, RECURSION_STACK_BYTES),
             visit_limit: usize::MAX,
             task_duration: if S::IS_FLAT {
                 Duration::ZERO
             } else {
-                4 * MIN_PARALLEL_WORK
+                4 * MIN_WORK_PER_THREAD
             },
         }
     }
 
     pub fn get_thread_count(&self) -> usize {
-        self.workers.len()
+        self.pool.get_thread_count()
     }
 
     pub fn iterate_workers(&mut self) -> impl Iterator<Item = &mut Worker<S>> {
-        (self.workers.iter_mut()).filter_map(|slot| slot.get_mut().as_mut())
+        self.pool.iterate_states()
     }
 
     pub fn count_visits(&mut self) -> usize {
@@ -95,17 +86,12 @@ impl<S: NodeSpace> Threads<S> {
         report
     }
 
-    /// Returns the pool, if `length` elements are worth dividing among threads.
-    fn select_pool(&mut self, length: usize) -> Result<Option<&ThreadPool>> {
-        let is_parallel = self.workers.len() > 1 && length >= MIN_PARALLEL_LENGTH;
-        if is_parallel && self.pool.is_none() {
-            let builder = ThreadPoolBuilder::new().num_threads(self.workers.len());
-            let pool = builder.stack_size(RECURSION_STACK_BYTES).build();
-            self.pool = Some(
-                pool.map_err(|error| Error::Exhausted(format!("cannot start threads: {error}")))?,
-            );
+    /// Returns the other threads, if `length` elements are worth dividing among them.
+    fn select_pool(&mut self, length: usize) -> Result<Option<&rayon::ThreadPool>> {
+        match length >= MIN_PARALLEL_LENGTH {
+            true => self.pool.start_threads(),
+            false => Ok(None),
         }
-        Ok(self.pool.as_ref().filter(|_| is_parallel))
     }
 
     /// Appends default values to `vector` until it has `length` elements.
@@ -154,30 +140,26 @@ impl<S: NodeSpace> Threads<S> {
             task_count,
             next_task: 0.into(),
             failed_tasks: Mutex::default(),
-            is_paused: false.into(),
             max_task_nanos: 0.into(),
         };
         while *queue.next_task.get_mut() < task_count {
-            let is_sequential = self.workers.len() == 1 || task_count == 1;
-            if is_sequential || self.task_duration < MIN_PARALLEL_WORK {
-                let deadline = (!is_sequential).then(|| Instant::now() + MIN_PARALLEL_WORK);
-                queue.run_worker(&self.workers[0], round, deadline, &run)?;
+            if self.task_duration >= MIN_WORK_PER_THREAD {
+                self.pool.expect_long_tasks();
             }
-            if *queue.next_task.get_mut() < task_count && !*queue.is_paused.get_mut() {
-                self.select_pool(usize::MAX)?;
-                let pool = self.pool.as_ref().expect("there are several threads");
-                let slots = self.workers[..task_count.min(self.workers.len())].par_iter();
-                pool.install(|| {
-                    slots
-                        .with_max_len(1)
-                        .try_for_each(|slot| queue.run_worker(slot, round, None, &run))
-                })?;
-            }
-            if std::mem::take(queue.is_paused.get_mut()) {
+            let outcome = self.pool.run_threads(task_count, |slot, control| {
+                use_worker(slot, round, |worker| {
+                    queue.run_worker(worker, round, control, &run)
+                })
+                .inspect_err(|_| control.pause_threads())
+            })?;
+            outcome.results.into_iter().collect::<Result>()?;
+            if outcome.is_paused {
                 round.host.collect_garbage(round.graph.list_sets());
             }
             for task in std::mem::take(queue.failed_tasks.get_mut()) {
-                use_worker(&self.workers[0], round, |worker| run(worker, task))?;
+                use_worker(self.pool.get_first_slot(), round, |worker| {
+                    run(worker, task)
+                })?;
                 round.host.collect_garbage(round.graph.list_sets());
             }
         }
@@ -190,49 +172,44 @@ impl<S: NodeSpace> Threads<S> {
 impl Queue {
     fn run_worker<S: NodeSpace>(
         &self,
-        slot: &Slot<S>,
+        worker: &mut Worker<S>,
         round: Round<S>,
-        deadline: Option<Instant>,
+        control: &ThreadControl,
         run: impl Fn(&mut Worker<S>, usize) -> Result,
     ) -> Result {
-        let result = use_worker(slot, round, |worker| {
-            let (mut start, mut longest) = (Instant::now(), Duration::ZERO);
-            while !self.is_paused.load(Relaxed) && deadline.is_none_or(|deadline| start < deadline)
-            {
-                let task = self.next_task.fetch_add(1, Relaxed);
-                if task >= self.task_count {
-                    break;
-                }
-                round.space.get_problem().check_stop()?;
-                round.host.release_thread_memory();
-                match run(worker, task) {
-                    Err(Error::OutOfMemory) => {
-                        self.failed_tasks.lock().push(task);
-                        self.is_paused.store(true, Relaxed);
-                    }
-                    result => result?,
-                }
-                let end = Instant::now();
-                let duration = end - std::mem::replace(&mut start, end);
-                longest = longest.max(duration);
-                if round.host.should_collect_garbage() {
-                    self.is_paused.store(true, Relaxed);
-                }
+        let (mut start, mut longest) = (Instant::now(), Duration::ZERO);
+        while control.should_continue() {
+            let task = self.next_task.fetch_add(1, Relaxed);
+            if task >= self.task_count {
+                break;
             }
-            (self.max_task_nanos).fetch_max(longest.as_nanos() as usize, Relaxed);
-            Ok(())
-        });
-        result.inspect_err(|_| self.is_paused.store(true, Relaxed))
+            round.space.get_problem().check_stop()?;
+            round.host.release_thread_memory();
+            match run(worker, task) {
+                Err(Error::OutOfMemory) => {
+                    self.failed_tasks.lock().push(task);
+                    control.pause_threads();
+                }
+                result => result?,
+            }
+            let end = Instant::now();
+            let duration = end - std::mem::replace(&mut start, end);
+            longest = longest.max(duration);
+            if round.host.should_collect_garbage() {
+                control.pause_threads();
+            }
+        }
+        (self.max_task_nanos).fetch_max(longest.as_nanos() as usize, Relaxed);
+        Ok(())
     }
 }
 
 /// Runs `run` and then empties the outbox, whose sets a garbage collection would not keep.
 fn use_worker<S: NodeSpace>(
-    slot: &Slot<S>,
+    slot: &mut Option<Worker<S>>,
     round: Round<S>,
     run: impl FnOnce(&mut Worker<S>) -> Result,
 ) -> Result {
-    let mut slot = slot.lock();
     let worker = slot.get_or_insert_with(|| Worker {
         context: round.space.create_context(),
         outbox: Outbox::default(),

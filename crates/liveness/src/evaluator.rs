@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fleetcheck_model::{
-    Description, Expander, Expansion, FailureId, MemoryAccount, PropertyKind, StepClass,
+    BatchExpander, Description, FailureId, Firing, MemoryAccount, PropertyKind, StepClass,
     StepPredicateId,
 };
 
@@ -69,10 +69,7 @@ pub(crate) struct LabeledStep<'a> {
 /// Evaluates the model on one thread.
 pub struct PredicateEvaluator {
     problem: Problem,
-    expander: Box<dyn Expander>,
-    expansion: Expansion,
-    covers: Vec<u8>,
-    selected_rules: Vec<u64>,
+    batch: BatchExpander,
     rule_labels: Vec<Box<[u64]>>,
     label: Vec<u64>,
     /// The step predicates of each step of a batch.
@@ -83,7 +80,7 @@ pub struct PredicateEvaluator {
 
 impl PredicateEvaluator {
     pub(crate) fn compute_rank(&mut self, state: &[u64]) -> i64 {
-        self.expander.compute_rank(state)
+        self.batch.expander.compute_rank(state)
     }
 
     pub(crate) fn new(problem: &Problem) -> Self {
@@ -95,10 +92,7 @@ impl PredicateEvaluator {
         }
         let rule_labels = list_rule_labels(description);
         Self {
-            expander,
-            expansion: Expansion::default(),
-            covers: vec![0; description.covers.len()],
-            selected_rules: Vec::new(),
+            batch: BatchExpander::new(expander, description, problem.stubborn_sets.clone()),
             label: rule_labels
                 .first()
                 .map_or(Vec::new(), |label| label.to_vec()),
@@ -117,7 +111,7 @@ impl PredicateEvaluator {
         index: usize,
         state: &[u64],
     ) -> Result<bool> {
-        let result = self.expander.evaluate_property(kind, index, state);
+        let result = self.batch.expander.evaluate_property(kind, index, state);
         result.map_err(|failure| describe_failure(&self.problem, failure))
     }
 
@@ -130,29 +124,27 @@ impl PredicateEvaluator {
     ) -> Result {
         let description = self.problem.get_description();
         let word_count = description.word_count;
-        let selected = self.problem.stubborn_sets.as_ref().map(|sets| {
-            let length = description.rules.len().div_ceil(64);
-            self.selected_rules
-                .resize(length * states.len() / word_count, 0);
-            for (index, state) in states.chunks_exact(word_count).enumerate() {
-                sets.select_rules(state, &mut self.selected_rules[index * length..][..length]);
-            }
-            &self.selected_rules[..]
-        });
-        (self.expander).expand_states(states, selected, &mut self.expansion, &mut self.covers);
+        self.batch.fire_rules(states, Firing::Reduced, None);
         let (label_length, mut failures) =
             (description.step_predicate_count.div_ceil(64), Vec::new());
         if label_length > 0 {
-            (self.step_labels).resize(label_length * self.expansion.get_transitions().len(), 0);
-            failures = (self.expander).label_steps(states, &self.expansion, &mut self.step_labels);
+            (self.step_labels).resize(
+                label_length * self.batch.expansion.get_transitions().len(),
+                0,
+            );
+            failures = (self.batch.expander).label_steps(
+                states,
+                &self.batch.expansion,
+                &mut self.step_labels,
+            );
         }
         self.problem.check_stop()?;
-        for index in 0..self.expansion.get_transitions().len() {
-            let transition = self.expansion.get_transitions()[index];
+        for index in 0..self.batch.expansion.get_transitions().len() {
+            let transition = self.batch.expansion.get_transitions()[index];
             let source = transition.source as usize;
             let state = &states[source * word_count..][..word_count];
             let successor =
-                &mut self.expansion.get_successors_mut()[index * word_count..][..word_count];
+                &mut self.batch.expansion.get_successors_mut()[index * word_count..][..word_count];
             if state.iter().eq(successor.iter()) {
                 continue;
             }

@@ -2,6 +2,7 @@
 //! engine calls.
 
 pub mod analysis;
+mod batch_expander;
 mod checksum;
 mod description;
 mod expansion;
@@ -16,6 +17,7 @@ mod scalarsets;
 mod temporal;
 mod throttle;
 
+pub use batch_expander::*;
 pub use checksum::*;
 pub use description::*;
 pub use expansion::*;

@@ -125,7 +125,7 @@ fn sample_steps(
         steps.expanded_count = indexes.end;
         let tags = tags.map(|tags| &tags[indexes.clone()]);
         evaluator.visit_tagged_states(batch, tags, visit, &mut ignored_findings)?;
-        let expansion = &mut evaluator.expansion;
+        let expansion = &mut evaluator.batch.expansion;
         (space.compiled).canonicalize_states(expansion.get_successors_mut());
         let targets = expansion.get_successors().chunks_exact(word_count);
         for (transition, target) in expansion.get_transitions().iter().zip(targets) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fleetcheck_flat::specialize_constant;
-use fleetcheck_model::{Expander, Expansion, PropertyKind};
+use fleetcheck_model::{BatchExpander, Expander, Expansion, Firing, PropertyKind};
 
 use crate::error::RoundResult;
 use crate::search::findings::{Findings, Priority};
@@ -12,36 +12,32 @@ use crate::{DeadlockMode, Reduction, ViolationKind};
 
 pub struct BatchEvaluator {
     compiled: Arc<CompiledProblem>,
-    pub expander: Box<dyn Expander>,
-    pub expansion: Expansion,
-    /// See [`Expander::expand_without_repeats`].
-    omits_repeats: bool,
+    pub batch: BatchExpander,
+    firing: Firing,
     word_count: usize,
     liveness_conditions: Vec<(PropertyKind, usize)>,
-    selected_rules: Vec<u64>,
     /// For each state of the batch, whether a rule prevents its deadlock.
     can_move: Vec<bool>,
     stuck_states: [Vec<u64>; 2],
     deadlock_expansion: Expansion,
-    /// Receives the covers of evaluations that are repeated.
-    ignored_covers: Vec<u8>,
 }
 
 impl BatchEvaluator {
-    pub fn new(compiled: &Arc<CompiledProblem>, omits_repeats: bool) -> Self {
+    pub fn new(compiled: &Arc<CompiledProblem>, firing: Firing) -> Self {
+        let stubborn_sets = match &compiled.problem.reduction {
+            Reduction::Stubborn(sets) => Some(Arc::clone(sets)),
+            _ => None,
+        };
         let (description, expander) = (compiled.get_description(), compiled.create_expander());
         Self {
             compiled: Arc::clone(compiled),
-            expander,
-            expansion: Expansion::default(),
-            omits_repeats,
+            batch: BatchExpander::new(expander, description, stubborn_sets),
+            firing,
             word_count: description.word_count,
             liveness_conditions: compiled.list_liveness_conditions(),
-            selected_rules: Vec::new(),
             can_move: Vec::new(),
             stuck_states: Default::default(),
             deadlock_expansion: Expansion::default(),
-            ignored_covers: vec![0; description.covers.len()],
         }
     }
 
@@ -54,7 +50,7 @@ impl BatchEvaluator {
         findings: &mut Findings,
     ) -> RoundResult<&mut [u64]> {
         self.visit_tagged_states(states, None, visit, findings)?;
-        Ok(self.expansion.get_successors_mut())
+        Ok(self.batch.expansion.get_successors_mut())
     }
 
     /// Like `visit_states`, with edge-lean reduction if there are `tags`. Overwrites `expansion`.
@@ -65,60 +61,43 @@ impl BatchEvaluator {
         visit: Visit,
         findings: &mut Findings,
     ) -> RoundResult {
-        if visit.is_checked && !self.expander.check_batch(states) {
+        if visit.is_checked && !self.batch.expander.check_batch(states) {
             for state in states.chunks_exact(self.word_count) {
                 self.compiled.check_abort()?;
                 let (conditions, covers) =
                     (&self.liveness_conditions, &mut findings.statistics.covers);
                 if let Some((priority, kind)) = (self.compiled).check_properties(
-                    &mut *self.expander,
+                    &mut *self.batch.expander,
                     state,
                     conditions,
                     covers,
                 )? {
-                    findings.record_violation(priority, kind, state, &mut *self.expander);
+                    findings.record_violation(priority, kind, state, &mut *self.batch.expander);
                 }
             }
         }
         let covers = &mut findings.statistics.covers;
         match tags {
-            _ if !visit.is_expanded => self.expansion.reset(self.word_count),
-            Some(tags) => {
-                (self.expander).expand_tagged_states(states, tags, &mut self.expansion, covers)
-            }
-            None => self.fire_rules(states, true, Some(covers)),
+            _ if !visit.is_expanded => self.batch.expansion.reset(self.word_count),
+            Some(tags) => (self.batch.expander).expand_tagged_states(
+                states,
+                tags,
+                &mut self.batch.expansion,
+                covers,
+            ),
+            None => self.batch.fire_rules(states, self.firing, Some(covers)),
         }
         if visit.is_checked && visit.is_expanded {
             self.record_firings(states, findings);
             self.find_deadlocks(states, findings);
-            (findings.statistics.remarks).extend(self.expander.take_remarks());
+            (findings.statistics.remarks).extend(self.batch.expander.take_remarks());
         }
         // A stop leaves the expansion incomplete.
         Ok(self.compiled.check_abort()?)
     }
 
-    /// Overwrites `expansion`. If `is_reduced`, only the rules of stubborn sets fire, and
-    /// repeated successors may be omitted.
-    pub fn fire_rules(&mut self, states: &[u64], is_reduced: bool, covers: Option<&mut [u8]>) {
-        let mut selected = None;
-        if let (Reduction::Stubborn(sets), true) = (&self.compiled.problem.reduction, is_reduced) {
-            let length = self.compiled.get_description().rules.len().div_ceil(64);
-            (self.selected_rules).resize(states.len() / self.word_count * length, 0);
-            let rule_sets = self.selected_rules.chunks_exact_mut(length.max(1));
-            for (state, rules) in states.chunks_exact(self.word_count).zip(rule_sets) {
-                sets.select_rules(state, rules);
-            }
-            selected = Some(&self.selected_rules[..]);
-        }
-        let covers = covers.unwrap_or(&mut self.ignored_covers);
-        match is_reduced && self.omits_repeats && selected.is_none() {
-            true => (self.expander).expand_without_repeats(states, &mut self.expansion, covers),
-            false => (self.expander).expand_states(states, selected, &mut self.expansion, covers),
-        }
-    }
-
     fn record_firings(&mut self, states: &[u64], findings: &mut Findings) {
-        let (expansion, weights) = (&self.expansion, &mut findings.statistics.rule_weights);
+        let (expansion, weights) = (&self.batch.expansion, &mut findings.statistics.rule_weights);
         for transitions in expansion
             .get_transitions()
             .chunk_by(|left, right| left.rule == right.rule)
@@ -134,7 +113,7 @@ impl BatchEvaluator {
                 Priority::StepFailed,
                 ViolationKind::StepFailed(failure),
                 state,
-                &mut *self.expander,
+                &mut *self.batch.expander,
             );
         }
     }
@@ -148,16 +127,21 @@ impl BatchEvaluator {
         select_stuck_states(
             states,
             word_count,
-            &self.expansion,
+            &self.batch.expansion,
             mode,
             &mut self.can_move,
             stuck,
         );
-        if !self.expansion.skipped_counts.is_empty() && !stuck.is_empty() {
+        if !self.batch.expansion.skipped_counts.is_empty() && !stuck.is_empty() {
             // A skipped rule may move them.
             std::mem::swap(stuck, candidates);
             let expansion = &mut self.deadlock_expansion;
-            (self.expander).expand_states(candidates, None, expansion, &mut self.ignored_covers);
+            (self.batch.expander).expand_states(
+                candidates,
+                None,
+                expansion,
+                &mut self.batch.ignored_covers,
+            );
             select_stuck_states(
                 candidates,
                 word_count,
@@ -167,10 +151,15 @@ impl BatchEvaluator {
                 stuck,
             );
         }
-        if mode == DeadlockMode::Stuttering && self.expander.has_level_variable() {
+        if mode == DeadlockMode::Stuttering && self.batch.expander.has_level_variable() {
             let expansion = &mut self.deadlock_expansion;
-            (self.expander).expand_states(states, None, expansion, &mut self.ignored_covers);
-            restore_levels(&mut *self.expander, states, word_count, expansion);
+            (self.batch.expander).expand_states(
+                states,
+                None,
+                expansion,
+                &mut self.batch.ignored_covers,
+            );
+            restore_levels(&mut *self.batch.expander, states, word_count, expansion);
             select_stuck_states(
                 states,
                 word_count,
@@ -181,12 +170,12 @@ impl BatchEvaluator {
             );
         }
         for state in stuck.chunks_exact(word_count) {
-            if !self.compiled.is_terminal(&mut *self.expander, state) {
+            if !self.compiled.is_terminal(&mut *self.batch.expander, state) {
                 findings.record_violation(
                     Priority::Deadlock,
                     ViolationKind::Deadlock,
                     state,
-                    &mut *self.expander,
+                    &mut *self.batch.expander,
                 );
             }
         }

@@ -47,7 +47,7 @@ pub struct LayeredContext {
 impl LayeredContext {
     fn get_evaluator(&mut self, compiled: &Arc<CompiledProblem>) -> &mut BatchEvaluator {
         self.evaluator
-            .get_or_insert_with(|| BatchEvaluator::new(compiled, false))
+            .get_or_insert_with(|| BatchEvaluator::new(compiled, fleetcheck_model::Firing::Reduced))
     }
 }
 

@@ -134,6 +134,22 @@ pub fn assign_shards(
     ShardMap::new(shards)
 }
 
+/// If a member has none of `survivors`, removes those that a member which `is_short_of_space` has not
+/// finished rebuilding, so that the empty member takes them. A finished shard lags by one level at most.
+pub fn release_unfinished_shards(survivors: &mut Vec<Assignment>, is_short_of_space: &[bool]) {
+    let mut level_counts = vec![0; is_short_of_space.len()];
+    for shard in survivors.iter() {
+        let level_count = &mut level_counts[shard.owner as usize];
+        *level_count = shard.level_count.max(*level_count);
+    }
+    if level_counts.contains(&0) {
+        survivors.retain(|shard| {
+            let owner = shard.owner as usize;
+            !is_short_of_space[owner] || shard.level_count + 1 >= level_counts[owner]
+        });
+    }
+}
+
 fn find_gaps(sorted_shards: &[Assignment]) -> Vec<Range<u64>> {
     let starts = [0]
         .into_iter()

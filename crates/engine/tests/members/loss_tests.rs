@@ -140,18 +140,22 @@ fn added_and_returning_members_take_load() {
 
 #[test]
 fn a_replacement_takes_the_whole_lost_range_only_if_the_survivors_are_short_of_space() {
-    for (spill_threshold, expected_counts) in [(None, 128..512), (Some(0), 768..1280)] {
-        let mut problem = create_counters("", Tuning::default());
-        problem.hooks.spill_threshold = spill_threshold;
-        let mut cluster = Cluster::new(&problem, 4);
-        cluster.run_levels(10);
-        cluster.remove_member(1);
-        cluster.add_member(|_| {});
-        let state_count = cluster.expect_result(&search_alone(&problem)).member_states[3];
-        assert!(
-            expected_counts.contains(&state_count),
-            "{state_count} states"
-        );
+    for (spill_threshold, expected_counts) in [(None, 0..512), (Some(0), 768..1280)] {
+        for rebuilding_round_count in [0, 5] {
+            let mut problem = create_counters("", Tuning::default());
+            problem.hooks.spill_threshold = spill_threshold;
+            let mut cluster = Cluster::new(&problem, 4);
+            cluster.run_levels(10);
+            cluster.remove_member(1);
+            cluster
+                .run_until(|cluster| cluster.count_rounds("rebuilding") == rebuilding_round_count);
+            cluster.add_member(|_| {});
+            let state_count = cluster.expect_result(&search_alone(&problem)).member_states[3];
+            assert!(
+                expected_counts.contains(&state_count),
+                "{state_count} states"
+            );
+        }
     }
 }
 

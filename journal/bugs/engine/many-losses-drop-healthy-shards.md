@@ -1,0 +1,18 @@
+# Many losses dropped healthy shards, and a replacement rebuilt alone
+
+Each loss cut the lost range among all members, which added about 580 shards on 600 members. `assign_shards` then kept only a third of the
+maximum, so the 23rd loss discarded the shards of healthy members. With an empty replacement in the epoch, the opposite happened: it had the only
+deficit, got the whole range, and the others waited for it.
+
+| Option | Judgement |
+|---|---|
+| Merge small shards | Only neighbors of one owner can merge, and a merge inserts every state again. |
+| Stop cutting when the map is full | The map then holds a few large and many tiny shards, and at most 16 members rebuild. |
+| **Never cut below a fixed size** | Chosen. It is a quarter of a new shard, or 1/32,768 of the space. A loss is shared by all members, or at least 32. |
+
+Nothing is truncated any more. Where the shards are too few for all members, those that own the least get them.
+
+Sharing makes the survivors grow, which once filled a disk and restarted the run at level 0. So if a survivor is spilling visited sets or has
+used half of its disk limit, the ranges still go by deficit. An empty member then also takes the shards that such a survivor has not finished rebuilding.
+
+Sharing leaves the replacement nearly empty until the next move of shards.

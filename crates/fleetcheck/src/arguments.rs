@@ -54,6 +54,9 @@ pub struct RunArguments {
     /// Symmetry reduction [default: on where it is sound]
     #[arg(long, value_enum)]
     pub symmetry: Option<Switch>,
+    /// Identify the states that have the same TLA+ VIEW [default: on]
+    #[arg(long, value_enum)]
+    pub view: Option<Switch>,
     /// Deadlock detection [default: stuttering; TLA+: stuck]
     #[arg(long, value_parser = create_enum_parser::<DeadlockMode>(&["off", "stuck", "stuttering"]))]
     pub deadlock: Option<DeadlockMode>,
@@ -183,6 +186,7 @@ impl RunArguments {
             por: self.por,
             search: self.search,
             symmetry: self.symmetry.map(|switch| switch == Switch::On),
+            view: self.view.map(|switch| switch == Switch::On),
             deadlock: self.deadlock,
             skip_liveness: self.skip_liveness,
             max_depth: self.max_depth,
@@ -195,7 +199,7 @@ impl RunArguments {
             memory_limit: self.resources.node.memory_limit,
             disk_limit: self.resources.disk_limit,
             has_version1_defaults: false,
-            ignores_view: false,
+            merges_no_states: false,
         };
         spec.options.tuning.space = match self.resources.space {
             SpaceArgument::Auto => None,

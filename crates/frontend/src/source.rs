@@ -8,7 +8,7 @@ use fleetcheck_model::ir::Program;
 use fleetcheck_model::{FailureId, Model, ScalarsetLayout, Symmetry, Throttle};
 use serde::{Deserialize, Serialize};
 
-use crate::{Oracle, Outline, Value, Violation};
+use crate::{Doubt, Oracle, Outline, Value, Violation};
 
 /// Set to true to end compilation, interpretation and replay early.
 pub type StopFlag = Arc<AtomicBool>;
@@ -79,6 +79,11 @@ pub trait SourceModel: Send + Sync {
 
     /// Whether a search identifies states that agree in a part of their values.
     fn has_view(&self) -> bool {
+        false
+    }
+
+    /// Whether those states may differ in a declared variable.
+    fn has_hidden_variables(&self) -> bool {
         false
     }
 
@@ -217,6 +222,11 @@ pub trait Encoding: Send + Sync {
 
     /// Lists the reductions that the lowered model applies without proof that they are sound.
     fn list_assumptions(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// Lists the doubts that every search of the lowered model has, unless the run settles them.
+    fn list_doubts(&self) -> Vec<Doubt> {
         Vec::new()
     }
 

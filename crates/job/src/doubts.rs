@@ -49,6 +49,10 @@ impl RunResult {
 
     /// Makes the result of a finished search incomplete if it is verified and has an unsettled doubt.
     pub(crate) fn apply_doubts(&mut self) {
+        if self.violation.is_some() {
+            // The other doubts can explain a violation, or qualify a witness.
+            (self.doubts).retain(|doubt| doubt.name != DoubtName::ConstrainedLiveness);
+        }
         let names = self.list_unsettled_doubts().join(",");
         if self.verdict != Verdict::Verified || names.is_empty() {
             return;

@@ -10,7 +10,7 @@ use fleetcheck_engine::{
 use fleetcheck_simulation::{Simulation, WalkProblem};
 
 use crate::background_walks::BackgroundWalks;
-use crate::{Doubt, Job, JobError, RunResult};
+use crate::{Doubt, Job, JobError, RunResult, Verdict};
 
 pub struct Execution {
     job: Job,
@@ -97,7 +97,10 @@ impl Execution {
         walks.stop_timed_walks();
         let state_count = summary.states.count;
         let mut result = self.job.finish(summary)?;
-        if result.violation.is_none() {
+        if result.verdict == Verdict::Verified {
+            result = self.job.settle_doubts(result)?;
+        }
+        if result.violation.is_none() && result.reductions.unreduced_states.is_none() {
             walks.complete_required_walks(state_count, &self.job.stop)?;
         }
         let announcement = walks.get_announcement().map(|it| &it.result);
@@ -244,7 +247,11 @@ impl Participant for Execution {
         };
         let progress = self.get_participant().get_progress();
         let doubts = (progress.remarks.iter()).filter_map(|remark| Doubt::decode_remark(remark));
-        let doubts = self.job.spec.options.mark_doubts(doubts);
+        let doubts = self
+            .job
+            .spec
+            .options
+            .mark_doubts(doubts.chain(self.job.compiled.encoding.list_doubts()));
         Progress {
             walks: walks.map(Box::new),
             remarks: doubts.iter().map(Doubt::encode_remark).collect(),

@@ -14,7 +14,8 @@ use crate::result::{compute_depth, format_digest};
 use crate::sources::add_sources;
 use crate::spec::OrbitFacts;
 use crate::{
-    Adjustments, Binding, Job, JobError, PropertyKind, RuleCoverage, RunResult, Verdict, Violation,
+    Adjustments, Binding, Job, JobError, PropertyKind, RuleCoverage, RunResult, UncheckedProperty,
+    Verdict, Violation,
 };
 
 /// Limits the search for `Print` output in a simulation, where it delays the walks.
@@ -213,14 +214,14 @@ impl Job {
             settings.liveness_off_reason =
                 Some("no fair behaviour stays within the constraints".to_owned());
         }
-        let (properties_checked, properties_not_checked) =
+        let (properties_checked, mut properties_not_checked) =
             settings.classify_properties(outline, &covers_hit, violation.as_ref());
         let mut common = self.create_incomplete(&[], "");
         self.add_coverage(&mut common, &summary.rule_counts, &covers_hit);
         common.printed = self.collect_printed_text(summary.counterexample.as_ref());
-        if summary.reached_depth_bound && self.model.get_source().has_postcondition() {
-            (common.warnings)
-                .push("the POSTCONDITION was not checked, because of --max-depth".to_owned());
+        if summary.reached_depth_bound {
+            let reason = "--max-depth has cut off the search";
+            properties_not_checked.extend(self.list_unchecked_postconditions(reason));
         }
         let encoding = &self.compiled.encoding;
         for (name, has_fired) in
@@ -273,6 +274,17 @@ impl Job {
         }
         result.apply_orbit_facts(&self.spec.adjustments);
         result
+    }
+
+    pub(crate) fn list_unchecked_postconditions(&self, reason: &str) -> Vec<UncheckedProperty> {
+        let create_property = |name| UncheckedProperty {
+            kind: PropertyKind::Assertion,
+            name: format!("the postcondition {name}"),
+            is_safety_part: false,
+            reason: reason.to_owned(),
+        };
+        let names = self.model.get_source().list_postconditions();
+        names.into_iter().map(create_property).collect()
     }
 
     /// Returns, for each cover declaration, whether all of its instances are hit.

@@ -136,6 +136,8 @@ fn add_progress(
             .iter()
             .filter_map(|it| Doubt::decode_remark(it)),
     );
+    result.doubts.sort();
+    result.doubts.dedup();
     result.has_unconfirmed_violation = progress.has_counterexample;
     let open_reason =
         match has_states && !progress.has_counterexample && result.states <= progress.state_count {

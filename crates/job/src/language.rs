@@ -12,8 +12,11 @@ fn load_source(spec: &RunSpec, stop: &StopFlag) -> Result<Box<dyn SourceModel>, 
         Some(_) => {
             let mut checked = CheckedSpecification::load(&sources, stop)?;
             // A view identifies states for a search. Walks identify none.
-            (checked.specification.view)
-                .take_if(|_| spec.options.simulation.is_some() || spec.options.ignores_view);
+            if spec.options.simulation.is_some() || spec.options.merges_no_states {
+                checked.specification.view = None;
+            } else if spec.options.view == Some(false) {
+                checked.specification.remove_view();
+            }
             Box::new(TlaSource::new(checked))
         }
         None => Box::new(fleetcheck_murphi::load_model(&sources)?),

@@ -24,6 +24,7 @@ mod resources;
 mod result;
 mod set_model;
 mod settings;
+mod settling;
 mod simulation;
 mod sources;
 mod spec;

@@ -81,7 +81,7 @@ fn select_check_options(
         deadlock: Some(DeadlockMode::Off),
         skip_liveness: true,
         // A TLA+ `VIEW` or `SYMMETRY` may hide the very path of the schedule.
-        ignores_view: true,
+        merges_no_states: true,
         allow: DoubtName::ALL.iter().copied().collect(),
         symmetry: (outline.notation == Notation::Tla).then_some(false),
         ..options.clone()

@@ -144,6 +144,9 @@ pub struct Reductions {
     pub symmetry: bool,
     /// Why some or all of the model's scalarsets are not permuted.
     pub symmetry_off_reason: Option<String>,
+    /// The states of a complete search without the `SYMMETRY` and the `VIEW`, which has confirmed the verdict.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unreduced_states: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

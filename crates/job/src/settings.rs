@@ -171,12 +171,22 @@ impl Settings {
             is_initial_only: kind == PropertyKind::Invariant
                 && self.initial_only_names.iter().any(|other| other == name),
         };
+        // The states and steps beyond a counterexample may violate any other property.
+        let find_stop_reason = |kind, name: &str| {
+            let is_violated = violation.is_some_and(|it| {
+                it.kind == kind && (kind != PropertyKind::Invariant || it.property == name)
+            });
+            stop_reason.filter(|_| !is_violated)
+        };
         let invariants = (outline.invariants.iter().enumerate()).map(|(index, declaration)| {
             let property = CheckedProperty {
                 is_safety_part: self.safety_parts.contains(&index),
                 ..create_property(PropertyKind::Invariant, &declaration.name)
             };
-            (property, None)
+            (
+                property,
+                find_stop_reason(PropertyKind::Invariant, &declaration.name),
+            )
         });
         let liveness =
             (outline.liveness.iter().zip(&self.liveness_kinds)).map(|(declaration, &kind)| {
@@ -211,11 +221,11 @@ impl Settings {
         let implicit = [
             (
                 create_property(PropertyKind::Assertion, "assertions and run-time errors"),
-                None,
+                find_stop_reason(PropertyKind::Assertion, ""),
             ),
             (
                 create_property(PropertyKind::Deadlock, "deadlock"),
-                deadlock_reason,
+                deadlock_reason.or(find_stop_reason(PropertyKind::Deadlock, "")),
             ),
         ];
         let properties = invariants.chain(liveness).chain(covers).chain(implicit);

@@ -9,12 +9,13 @@ use fleetcheck_engine::{Counterexample, Summary, WalkProgress};
 use fleetcheck_simulation::{
     Finding, WalkContext, WalkOptions, WalkProblem, WalkStatistics, shrink_counterexample,
 };
+use fleetcheck_tla::INTEGER_OVERFLOW_MESSAGE;
 use serde::{Deserialize, Serialize};
 
 use crate::counterexample::Confirmation;
 use crate::{
     Adjustments, Job, JobError, MODEL_STACK_BYTES, PropertyKind, RunResult, UncheckedProperty,
-    Verdict,
+    Verdict, Violation,
 };
 
 /// Each widening compiles the model again. After so many, a value that does not fit the layout only
@@ -24,8 +25,8 @@ const SHRINKING_MEMORY_BYTES: u64 = 128 << 20;
 /// If shrinking takes longer, the shortest schedule so far is confirmed and announced.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(250);
 
-const HIDDEN_VIOLATION_WARNING: &str =
-    "the VIEW or SYMMETRY hides a violation from the search; random walks have found it";
+pub(crate) const HIDDEN_VIOLATION_WARNING: &str =
+    "the VIEW or SYMMETRY hides a violation from the search that uses it, and from TLC";
 
 /// The walks behind a result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,14 +91,8 @@ impl Job {
                 .properties_not_checked
                 .push(UncheckedProperty::new(property, reason));
         }
-        for name in self.model.get_source().list_postconditions() {
-            result.properties_not_checked.push(UncheckedProperty {
-                kind: PropertyKind::Assertion,
-                name: format!("the postcondition {name}"),
-                is_safety_part: false,
-                reason: "random walks give no counts of states".to_owned(),
-            });
-        }
+        (result.properties_not_checked)
+            .extend(self.list_unchecked_postconditions("random walks give no counts of states"));
         (result.depth, result.level_counts) = (None, None);
         result.printed.clone_from(&self.simulation_text);
         result.simulation = Some(SimulationSummary {
@@ -209,14 +204,22 @@ impl Job {
     }
 }
 
-impl RunResult {
-    /// Returns the warning about a violation of walks that the finished search did not find.
-    pub fn get_hidden_violation_warning(&self) -> Option<&String> {
-        self.warnings
-            .iter()
-            .find(|it| *it == HIDDEN_VIOLATION_WARNING)
+/// Returns the violation of `confirmation` unless it ends at a limit of the checker. An integer overflow is
+/// one, since a counter that a `VIEW` hides may be unbounded.
+pub(crate) fn select_violation(
+    confirmation: Result<Option<Violation>, JobError>,
+) -> Result<Option<Violation>, JobError> {
+    let is_overflow = |violation: &Violation| {
+        let mut messages = violation.detail.iter().chain([&violation.property]);
+        messages.any(|message| message.contains(INTEGER_OVERFLOW_MESSAGE))
+    };
+    match confirmation {
+        Err(JobError::Invalid(_)) => Ok(None),
+        confirmation => Ok(confirmation?.filter(|violation| !is_overflow(violation))),
     }
+}
 
+impl RunResult {
     /// Returns the progress of a run that has this result of walks if it ends now.
     pub fn into_walk_progress(mut self) -> WalkProgress {
         self.remove_trace();

@@ -83,6 +83,9 @@ pub struct RunOptions {
     #[serde(default)]
     pub search: Option<SearchOrder>,
     pub symmetry: Option<bool>,
+    /// `false` searches as if the configuration had no `VIEW`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub view: Option<bool>,
     pub deadlock: Option<DeadlockMode>,
     pub skip_liveness: bool,
     pub max_depth: Option<u32>,
@@ -105,9 +108,9 @@ pub struct RunOptions {
     /// The run comes from a log of version 1, where `liveness` in a model turned the default of `deadlock` off.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_version1_defaults: bool,
-    /// Search without the `VIEW` of the configuration. Only `replay` does, so no log holds it.
+    /// Search without any view, even that which hides `TLCGet("level")`. Only `replay` does, so no log holds it.
     #[serde(skip)]
-    pub ignores_view: bool,
+    pub merges_no_states: bool,
 }
 
 impl RunOptions {

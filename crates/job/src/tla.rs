@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fleetcheck_frontend::{
-    Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, Oracle, Outline, PrintedText,
-    SetLayout, SourceError, SourceModel, StopFlag, Value, Violation,
+    Doubt, DoubtName, Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, Oracle,
+    Outline, PrintedText, SetLayout, SourceError, SourceModel, StopFlag, Value, Violation,
 };
 use fleetcheck_model::{FailureId, Instance, multiply_checksums};
 use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
-use fleetcheck_tla::{Diagnostic, ErrorKind, SearchCounts};
+use fleetcheck_tla::{Diagnostic, ErrorKind, ExprKind, SearchCounts, Specification};
 use fleetcheck_tla_model::{
     LoweredSpecification, LoweringOptions, SampleCache, has_partial_digest, is_machine_closed,
     is_print_sampled, lower_specification,
@@ -43,6 +43,10 @@ impl SourceModel for TlaSource {
 
     fn has_view(&self) -> bool {
         self.checked.specification.view.is_some()
+    }
+
+    fn has_hidden_variables(&self) -> bool {
+        !(self.checked.specification.list_hidden_variables()).is_empty()
     }
 
     fn has_sound_equivalence(&self) -> bool {
@@ -155,6 +159,7 @@ impl SourceModel for TlaSource {
             encoding: Box::new(TlaEncoding {
                 checked: checked.clone(),
                 lowered,
+                doubts: list_doubts(&checked.specification, request.checks_liveness),
                 is_symmetric: request.uses_symmetry && self.has_symmetry(),
             }),
             symmetry: LoweredSymmetry::None,
@@ -163,10 +168,38 @@ impl SourceModel for TlaSource {
     }
 }
 
+/// Lists the doubts about the `VIEW`, and about the constraints of a search that `checks_liveness`.
+fn list_doubts(specification: &Specification, checks_liveness: bool) -> Vec<Doubt> {
+    let mut doubts = Vec::from_iter(specification.find_hidden_read().map(|(span, variable)| {
+        let name = &specification.variables[variable];
+        let message = format!("this line depends on `{name}`, all or part of which the VIEW hides");
+        specification.create_doubt(DoubtName::View, span, message)
+    }));
+    let constraints = (specification.constraints.iter()).chain(&specification.action_constraints);
+    let names = itertools::join(constraints.clone().map(|it| &it.name), " or ");
+    for constraint in constraints.take(usize::from(checks_liveness)) {
+        doubts.extend(specification.temporal_properties.iter().map(|property| {
+            let name = &property.name;
+            let message =
+                format!("a behaviour that leaves the constraint {names} may violate {name}");
+            let span = match constraint.formula.kind {
+                ExprKind::Call(id, _) => specification.definitions[id].span,
+                _ => constraint.formula.span,
+            };
+            Doubt {
+                property: Some(name.clone()),
+                ..specification.create_doubt(DoubtName::ConstrainedLiveness, span, message)
+            }
+        }));
+    }
+    doubts
+}
+
 struct TlaEncoding {
     checked: Arc<CheckedSpecification>,
     lowered: LoweredSpecification,
     is_symmetric: bool,
+    doubts: Vec<Doubt>,
 }
 
 impl Encoding for TlaEncoding {
@@ -196,6 +229,10 @@ impl Encoding for TlaEncoding {
         });
         let symmetry = self.is_symmetric.then(|| "SYMMETRY".to_owned());
         view.into_iter().chain(symmetry).collect()
+    }
+
+    fn list_doubts(&self) -> Vec<Doubt> {
+        self.doubts.clone()
     }
 
     fn list_part_coverage(

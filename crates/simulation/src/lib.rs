@@ -1,4 +1,5 @@
-//! Random walks, which find deep violations where no search can finish, and never prove anything.
+//! Random walks, which find deep violations where no search can finish, and never prove anything, and the
+//! bounded searches on the same steps.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -8,15 +9,18 @@
 //! | `sequence` | Runs the batches in order, and measures their cost without a clock |
 //! | `lasso`, `region` | Find liveness violations on a path |
 //! | `shrink`, `shortcut` | Shorten a counterexample |
+//! | `search_tree`, `bounded_search` | Search breadth-first within fixed bounds, which can decide a small model |
 //! | `agreement`, `simulation` | Share the batches between members, as a `Participant` |
 
 mod agreement;
 mod archive;
 mod batch;
+mod bounded_search;
 mod lasso;
 mod problem;
 mod region;
 mod revisits;
+mod search_tree;
 mod selection;
 mod sequence;
 mod shortcut;
@@ -26,6 +30,7 @@ mod statistics;
 mod stepper;
 
 pub use batch::{Finding, Walker};
+pub use bounded_search::{BoundedSearch, SearchBounds, SearchOutcome};
 pub use problem::*;
 pub use sequence::WalkSequence;
 pub use shrink::{cut_at_first_failure, shrink_counterexample};

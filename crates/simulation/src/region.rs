@@ -2,8 +2,8 @@
 
 use fleetcheck_engine::{Counterexample, ViolationKind};
 use fleetcheck_model::PropertyKind;
-use rustc_hash::FxHashSet;
 
+use crate::search_tree::SearchTree;
 use crate::stepper::{Ending, Stepper};
 
 /// Returns `path` as a counterexample if it leads to at most about `max_state_count` states, and none
@@ -14,19 +14,25 @@ pub fn find_stranded_goal(
     max_state_count: usize,
 ) -> Option<Counterexample> {
     let mut goals = Vec::from_iter(0..stepper.get_description().liveness.len());
-    let mut pending = vec![path.states.last()?.clone()];
-    let mut visited = FxHashSet::from_iter(pending.clone());
-    while let Some(state) = pending.pop() {
+    let mut tree = SearchTree::default();
+    // Depth-first order meets a distant goal sooner.
+    let mut pending = Vec::from_iter(tree.insert_state(path.states.last()?, None, 0));
+    while let Some(index) = pending.pop() {
+        let state = tree.get_state(index);
         goals.retain(|&goal| {
-            let result = stepper.test_condition(PropertyKind::Liveness, goal, &state);
+            let result = stepper.test_condition(PropertyKind::Liveness, goal, state);
             matches!(result, Ok(false))
         });
-        if goals.is_empty() || visited.len() > max_state_count || stepper.check_stop().is_err() {
+        if goals.is_empty()
+            || tree.count_states() > max_state_count
+            || stepper.check_stop().is_err()
+        {
             return None;
         }
-        stepper.expand_state(&state).ok()?;
-        let successors = stepper.list_steps(&state).into_iter().map(|step| step.1);
-        pending.extend(successors.filter(|successor| visited.insert(successor.clone())));
+        stepper.expand_state(state).ok()?;
+        for (rule, successor) in stepper.list_steps(state) {
+            pending.extend(tree.insert_state(&successor, Some(index), rule));
+        }
     }
     let ending = Ending::from(ViolationKind::Liveness(goals[0] as u32));
     Some(ending.end_path(path, path.states.len()))

@@ -1,17 +1,9 @@
 //! A bounded breadth-first search for a safety violation that is closer than a known one.
 
 use fleetcheck_engine::Counterexample;
-use indexmap::IndexMap;
-use rustc_hash::FxBuildHasher;
 
-use crate::stepper::{Ending, Stepper};
-
-#[derive(Clone, Copy)]
-struct Node {
-    parent: usize,
-    rule: u32,
-    depth: usize,
-}
+use crate::search_tree::SearchTree;
+use crate::stepper::Stepper;
 
 /// Searches from state `start` of `path`, along the rules for which `is_followed` holds.
 pub fn find_shortcut(
@@ -21,44 +13,26 @@ pub fn find_shortcut(
     is_followed: impl Fn(u32) -> bool,
     max_state_count: usize,
 ) -> Option<Counterexample> {
-    let root = Node {
-        parent: 0,
-        rule: 0,
-        depth: start,
-    };
-    let mut nodes = IndexMap::with_hasher(FxBuildHasher);
-    nodes.insert(path.states[start].clone(), root);
-    let mut parent = 0;
-    let (last_index, ending) = 'search: loop {
-        let (state, node) = nodes.get_index(parent)?;
-        let depth = node.depth + 1;
-        let is_in_bounds = depth < path.rules.len() && nodes.len() < max_state_count;
+    let mut tree = SearchTree::default();
+    tree.insert_state(&path.states[start], None, path.start_state);
+    let mut shortcut = 'search: loop {
+        let parent = tree.dequeue_state()?;
+        let is_in_bounds = start + tree.get_depth(parent) + 1 < path.rules.len()
+            && tree.count_states() < max_state_count;
         (is_in_bounds && stepper.check_stop().is_ok()).then_some(())?;
-        if let Err(ending) = stepper.expand_state(state) {
-            break (parent, ending);
+        if let Err(ending) = stepper.expand_state(tree.get_state(parent)) {
+            break tree.create_path(parent, ending);
         }
-        for (rule, successor) in stepper.list_steps(state) {
-            if is_followed(rule) && !nodes.contains_key(&successor) {
-                let result = stepper.check_state(&successor);
-                let node = Node {
-                    parent,
-                    rule,
-                    depth,
-                };
-                nodes.insert(successor, node);
-                if let Err(ending) = result {
-                    break 'search (nodes.len() - 1, ending);
-                }
+        for (rule, successor) in stepper.list_steps(tree.get_state(parent)) {
+            if is_followed(rule)
+                && let Some(index) = tree.insert_state(&successor, Some(parent), rule)
+                && let Err(ending) = stepper.check_state(tree.get_state(index))
+            {
+                break 'search tree.create_path(index, ending);
             }
         }
-        parent += 1;
     };
-    let indexes = std::iter::successors(Some(last_index), |&index| Some(nodes[index].parent));
-    let indexes = Vec::from_iter(indexes.take_while(|&index| index > 0));
-    let mut shortcut = Ending::from(path.kind).end_path(path, start + 1);
-    for (state, node) in (indexes.into_iter().rev()).filter_map(|index| nodes.get_index(index)) {
-        shortcut.rules.push(node.rule);
-        shortcut.states.push(state.clone());
-    }
-    Some(ending.end_path(&shortcut, shortcut.states.len()))
+    (shortcut.rules).splice(..0, path.rules[..start].iter().copied());
+    (shortcut.states).splice(..0, path.states[..start].iter().cloned());
+    Some(shortcut)
 }

@@ -48,6 +48,8 @@ pub struct Stepper {
     ignored_covers: Vec<u8>,
     /// The states in which every rule was fired.
     pub expansion_count: usize,
+    /// The work of the evaluations so far, if [`WalkContext::max_evaluation_work`] bounds each.
+    pub total_work: u64,
     /// If given, it bounds each walk.
     pub budget: Option<WalkBudget>,
     stop: Arc<AtomicBool>,
@@ -69,6 +71,7 @@ impl Stepper {
             covers: vec![0; problem.model.get_description().covers.len()],
             ignored_covers: vec![0; problem.model.get_description().covers.len()],
             expansion_count: 0,
+            total_work: 0,
             budget: None,
             stop: context.stop.clone(),
             max_evaluation_work: context.max_evaluation_work,
@@ -93,7 +96,9 @@ impl Stepper {
     #[inline]
     fn end_evaluation(&mut self) {
         if let (Some(max_work), false) = (self.max_evaluation_work, self.is_aborted) {
-            self.is_aborted = self.expander.count_budget_work() >= max_work;
+            let work = self.expander.count_budget_work();
+            self.total_work += work;
+            self.is_aborted = work >= max_work;
             (self.expander).begin_budget(if self.is_aborted { 0 } else { max_work });
         }
     }

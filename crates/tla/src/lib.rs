@@ -29,8 +29,10 @@ mod syntax;
 mod temporal;
 mod tree;
 mod value;
+mod view;
 
 pub use builtin::*;
+pub use fleetcheck_frontend::DoubtName;
 pub use interpreter::*;
 pub use limits::{SET_SIZE_LIMIT, TREE_SIZE_LIMIT};
 pub use load::*;

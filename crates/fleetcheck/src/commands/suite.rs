@@ -15,6 +15,7 @@ use crate::console::{print_stdout, print_value};
 use crate::exit::ExitStatus;
 use crate::files::{remove_output, validate_outputs, write_file};
 use crate::output::OutputArguments;
+use crate::output::facts::list_caveats;
 use crate::output::text::{ScheduleSource, format_result};
 use crate::runner::{Runner, StopCondition};
 use crate::suite::execution::Execution;
@@ -195,13 +196,14 @@ struct SuiteReport<'a> {
 }
 
 fn format_case(report: &CaseReport) -> String {
+    let caveats = report.result.iter().flat_map(list_caveats);
+    let lines = std::iter::once(report.message.clone()).chain(caveats);
     format!(
-        "{:<10} {:>7.2} s  {}\n{:22}{}",
+        "{:<10} {:>7.2} s  {}\n{}",
         report.status.get_label(),
         report.duration.as_secs_f64(),
         report.name,
-        "",
-        report.message
+        lines.format_with("\n", |line, write| write(&format_args!("{:22}{line}", "")))
     )
 }
 

@@ -62,6 +62,24 @@ pub fn list_facts(result: &RunResult) -> Vec<Fact> {
     facts
 }
 
+/// Lists the lines that qualify the headline of `result`, where its other facts are not shown.
+pub fn list_caveats(result: &RunResult) -> Vec<String> {
+    // What a search has not reached before it stopped says nothing about the model.
+    let has_finished =
+        !result.is_partial() || result.simulation.is_some() && result.violation.is_none();
+    let unchecked = list_unchecked_properties(result).filter(|_| !result.is_partial());
+    let dead_rules = (quote_names(&result.rules_never_fired).into_iter()).filter(|_| has_finished);
+    let facts = [
+        ("doubt", list_doubts(result)),
+        ("warning", result.warnings.clone()),
+        ("not checked", unchecked.collect()),
+        ("never fired", dead_rules.collect()),
+    ];
+    let format_fact =
+        |(label, values): Fact| values.into_iter().map(move |it| format!("{label}: {it}"));
+    facts.into_iter().flat_map(format_fact).collect()
+}
+
 fn list_doubts(result: &RunResult) -> Vec<String> {
     let format_doubt = |doubt: &Doubt| match doubt.is_allowed {
         true => format!("{doubt}, allowed"),
@@ -119,12 +137,19 @@ fn list_search_facts(result: &RunResult) -> Vec<Fact> {
         .transitions
         .map(|count| HumanCount(count).to_string());
     let execution = crate::progress::list_execution_details(result.execution.as_ref());
+    let confirmation = (result.reductions.unreduced_states).map(|count| {
+        format!(
+            "by a search of all {} states, without SYMMETRY or VIEW",
+            HumanCount(count)
+        )
+    });
     let digest = (result.is_conclusive()).then(|| result.state_digest.clone());
     vec![
         ("states", vec![states]),
         ("transitions", Vec::from_iter(transitions)),
         ("state digest", Vec::from_iter(digest)),
         ("reductions", vec![format_reductions(result)]),
+        ("confirmed", Vec::from_iter(confirmation)),
         ("search", execution),
         ("assumptions", quote_names(&result.bounds.assumptions)),
     ]
@@ -201,7 +226,19 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
         };
         group.push(property);
     }
-    let unchecked = result.properties_not_checked.iter().map(|entry| {
+    vec![
+        ("violated", violated),
+        ("holds", holding),
+        ("undecided", undecided),
+        ("assumed fairness", list_fairness(result)),
+        ("not checked", list_unchecked_properties(result).collect()),
+        (rules_label, rules),
+        (covers_label, covers),
+    ]
+}
+
+fn list_unchecked_properties(result: &RunResult) -> impl Iterator<Item = String> {
+    result.properties_not_checked.iter().map(|entry| {
         let property = match entry.kind {
             PropertyKind::Invariant if has_liveness_part(result, &entry.name) => {
                 format_safety_part(&entry.name)
@@ -209,16 +246,7 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
             kind => format_property(kind, entry.is_safety_part, &entry.name),
         };
         format!("{property}: {}", entry.reason)
-    });
-    vec![
-        ("violated", violated),
-        ("holds", holding),
-        ("undecided", undecided),
-        ("assumed fairness", list_fairness(result)),
-        ("not checked", unchecked.collect()),
-        (rules_label, rules),
-        (covers_label, covers),
-    ]
+    })
 }
 
 /// Whether `name` is also a liveness property, as a TLA+ `PROPERTY` with both parts is.

@@ -22,6 +22,7 @@ pub fn list_changed_options(options: &RunOptions) -> Vec<String> {
         "search",
         "por",
         "symmetry",
+        "view",
         "deadlock",
         "skip_liveness",
         "max_depth",
@@ -29,8 +30,8 @@ pub fn list_changed_options(options: &RunOptions) -> Vec<String> {
         "allow",
     ];
     let format_option = |name: &str| match (name, &values[name]) {
-        ("symmetry", Value::Bool(true)) => "--symmetry on".to_owned(),
-        ("symmetry", _) => "--symmetry off".to_owned(),
+        ("symmetry" | "view", Value::Bool(true)) => format!("--{name} on"),
+        ("symmetry" | "view", _) => format!("--{name} off"),
         ("allow", _) => format!("--allow {}", options.allow.iter().format(",")),
         (_, Value::Bool(_)) => format!("--{}", name.replace('_', "-")),
         (_, Value::String(text)) if name != "witness" => format!("--{name} {text}"),

@@ -50,6 +50,7 @@ struct Entry {
     por: PartialOrderReduction,
     search: Option<SearchOrder>,
     symmetry: Option<Switch>,
+    view: Option<Switch>,
     deadlock: Option<DeadlockMode>,
     #[serde(default)]
     skip_liveness: bool,
@@ -238,6 +239,7 @@ impl Entry {
             por: self.por,
             search: self.search.or(self.depth.map(|_| SearchOrder::Levels)),
             symmetry: self.symmetry,
+            view: self.view,
             deadlock: self.deadlock,
             skip_liveness: self.skip_liveness,
             max_depth: self.max_depth.filter(|_| self.walks.is_none()),

@@ -114,9 +114,7 @@ impl Expectation {
 
     /// Compares `result` with the expectation, and returns the status and the message.
     pub fn judge_result(&self, result: &RunResult) -> (CaseStatus, String) {
-        let headline = std::iter::once(&format_headline(result))
-            .chain(result.get_hidden_violation_warning())
-            .join("; warning: ");
+        let headline = format_headline(result);
         let walk_count = result.simulation.as_ref().map(|it| it.walks);
         let has_all_walks =
             self.walks.is_some() && walk_count == self.walks && !result.has_unconfirmed_violation;

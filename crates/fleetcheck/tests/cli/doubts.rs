@@ -65,3 +65,28 @@ fn an_unknown_doubt_name_is_refused() {
         assert_contains(&sandbox.run_command(command, 2).stderr, "stale-translation");
     }
 }
+
+#[test]
+fn a_suite_prints_what_qualifies_a_verdict() {
+    let body = format!("{STALE_ALGORITHM}\nNever == a = 5 /\\ a' = 6\nStep == Next \\/ Never");
+    let sandbox = create_sandbox(&body, "INIT Init NEXT Step CHECK_DEADLOCK FALSE");
+    write_suite(&sandbox, "allow = [\"all\"]");
+    let output = sandbox.run_command("suite suite.toml", 0);
+    for expected in [
+        "doubt: Main.tla:4: ",
+        "not checked: deadlock: the configuration turns it off",
+        "never fired: \"Never\"",
+    ] {
+        assert_contains(&output.stdout, expected);
+    }
+}
+
+#[test]
+fn a_search_that_stops_at_a_violation_has_checked_no_other_property() {
+    let body = "VARIABLE n\nInit == n = 0\nNext == n' = n + 1\nEarly == n < 1\nLate == n < 5";
+    let sandbox = create_sandbox(body, "INIT Init NEXT Next INVARIANTS Late Early");
+    let result = sandbox.run_command("check Main.tla --json", 1).parse_json();
+    let expected = serde_json::json!([{"kind": "invariant", "name": "Early"}]);
+    assert_eq!(result["properties_checked"], expected);
+    assert_eq!(result["properties_not_checked"][0]["name"], "Late");
+}

@@ -38,7 +38,8 @@ pub fn read_rows(path: &Path) -> Vec<Row> {
 
 fn check_files(directory: &Path, module: &str, config: &str, libraries: &[&str]) -> Output {
     let sandbox = Sandbox::new("");
-    let mut command = sandbox.create_command("check --json --threads 1 --memory-limit 2GiB");
+    let mut command =
+        sandbox.create_command("check --json --threads 1 --memory-limit 2GiB --allow all");
     command
         .arg(directory.join(module))
         .arg("--config")

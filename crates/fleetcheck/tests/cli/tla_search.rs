@@ -159,7 +159,7 @@ RECURSIVE Double(_)
 Double(count) == IF count = 0 THEN "a" ELSE LET text == Double(count - 1) IN text \o text
 Inv == {invariant}"#
         );
-        let options = "--threads 1 --memory-limit 128MiB --deadline 120s";
+        let options = "--threads 1 --memory-limit 128MiB --deadline 120s --allow view";
         let result = check_with_options(&definitions, "VIEW View INVARIANT Inv", options, 0);
         assert_eq!(result["states"], 8192, "{invariant}");
     }
@@ -176,7 +176,7 @@ Scale == ticks = 3 /\ ({quantifier} a, b, c, d \in 1..1000 : a + b + c + d + tic
 Spec == count = 0 /\ ticks = 0 /\ [][Count \/ Tick \/ Scale]_<<count, ticks>>
 View == count"
         );
-        let options = "--threads 1 --deadline 120s";
+        let options = "--threads 1 --deadline 120s --allow view";
         let result = check_with_options(&definitions, "VIEW View", options, 0);
         assert_eq!(result["states"], 100, "{quantifier}");
     }

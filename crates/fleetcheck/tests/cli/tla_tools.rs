@@ -128,7 +128,10 @@ fn postcondition_sees_the_counts_of_the_search() {
         "the postcondition HasCounts does not hold"
     );
     let bounded = check_json("POSTCONDITION HasCounts", "--max-depth 1", 0);
-    assert_contains(&bounded["warnings"].to_string(), "POSTCONDITION");
+    assert_contains(
+        &bounded["properties_not_checked"].to_string(),
+        "postcondition HasCounts",
+    );
     let output = create_sandbox("POSTCONDITION HasGenerated").run_command("check Bag.tla", 2);
     assert_contains(&output.stderr, "not supported");
 }

@@ -61,7 +61,7 @@ fn liveness_is_not_checked_after_a_safety_violation() {
     let sandbox = Sandbox::new(format!("{COUNTER} liveness \"resets\" count = 0;"));
     assert_eq!(
         list_unchecked_kinds(&sandbox.check_model("--const LIMIT=9", 1)),
-        ["liveness"]
+        ["liveness", "assertion", "deadlock"]
     );
 }
 

@@ -64,7 +64,7 @@ fn assert_same_result_everywhere(size: u32, expected_verdict: &str) {
 
 #[test]
 fn a_pause_does_not_change_the_verdict_of_a_small_search() {
-    assert_same_result_everywhere(5, "verified");
+    assert_same_result_everywhere(5, "violation");
 }
 
 #[test]
@@ -84,7 +84,8 @@ Inv == {invariant}"
     );
     sandbox.write_module("Bits", &body);
     sandbox.write_file("Bits.cfg", "INIT Init NEXT Next INVARIANT Inv VIEW View");
-    let arguments = "check Bits.tla --threads 2 --memory-limit 448MiB --deadline 300s --json";
+    let arguments =
+        "check Bits.tla --threads 2 --memory-limit 448MiB --allow view --deadline 300s --json";
     Output::from(sandbox.create_command(arguments).output().unwrap()).parse_json()["verdict"].take()
 }
 
@@ -307,7 +308,7 @@ Inv == \A s \in SUBSET (1..(history \div 4)) : 0 \notin s";
     sandbox.write_file("Bits.cfg", "INIT Init NEXT Next INVARIANT Inv VIEW View");
     for memory_limit in ["512MiB", "128MiB"] {
         let options = format!("--threads 20 --memory-limit {memory_limit} --deadline 300s");
-        sandbox.run_command(&format!("check Bits.tla {options}"), 0);
+        sandbox.run_command(&format!("check Bits.tla {options} --allow view"), 0);
     }
 }
 

@@ -15,11 +15,11 @@ use fleetcheck_simulation::{
     WalkContext, WalkOptions, WalkProblem, WalkSequence, cut_at_first_failure,
     shrink_counterexample,
 };
-use fleetcheck_tla::INTEGER_OVERFLOW_MESSAGE;
 
 use super::{Announcement, compute_max_depth, create_thread_builder};
+use crate::simulation::select_violation;
 use crate::stop::run_until_stopped;
-use crate::{Job, JobError, RunResult, Violation};
+use crate::{Job, JobError, RunResult};
 
 /// A search that finds a violation sooner takes no walks.
 const START_DELAY: Duration = Duration::from_millis(100);
@@ -30,7 +30,7 @@ const MAX_WALK_WORDS: usize = 1 << 17;
 const MAX_SHRINKING_WORK: u64 = 1 << 20;
 /// The cost of one step in the interpreter, in steps of a walk.
 const REPLAY_COST: u64 = 16;
-/// A search of at most this many states has no walks, and so the verdict of TLC.
+/// A search of at most this many states has no walks.
 const MIN_STATE_COUNT: u128 = 1 << 12;
 /// Each of the next `INITIAL_STATE_COUNT` states adds `INITIAL_STEPS_PER_STATE` steps to the quota.
 const INITIAL_STATE_COUNT: u128 = 1 << 13;
@@ -169,7 +169,9 @@ impl RequiredWalks {
             let path = finding.counterexample;
             let base = job.finish_and_announce_walks(problem, &statistics, None, None)?;
             let confirm = |it: &Counterexample| {
-                select_violation(job.add_violation(base.clone(), it, path.rules.len()))
+                let result = job.add_violation(base.clone(), it, path.rules.len());
+                let violation = select_violation(result.clone().map(|it| it.violation))?;
+                Ok::<Option<RunResult>, JobError>(violation.and(result.ok()))
             };
             // The interpreter may be unable to pass a failure of a disjunct that the walk did not fire.
             let confirm_or_cut = |path: &Counterexample| {
@@ -192,21 +194,5 @@ impl RequiredWalks {
             break;
         }
         Ok(())
-    }
-}
-
-/// Returns `result` unless it ends at a limit of the checker. An integer overflow is one, since a counter
-/// that a `VIEW` hides may be unbounded.
-fn select_violation(result: Result<RunResult, JobError>) -> Result<Option<RunResult>, JobError> {
-    let is_overflow = |violation: &Violation| {
-        let mut messages = violation.detail.iter().chain([&violation.property]);
-        messages.any(|message| message.contains(INTEGER_OVERFLOW_MESSAGE))
-    };
-    match result {
-        Ok(result) if result.violation.as_ref().is_some_and(|it| !is_overflow(it)) => {
-            Ok(Some(result))
-        }
-        Ok(_) | Err(JobError::Invalid(_)) => Ok(None),
-        Err(error) => Err(error),
     }
 }

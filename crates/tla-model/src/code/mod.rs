@@ -3,6 +3,7 @@
 
 pub mod access_path;
 pub mod nodes;
+pub mod order_sites;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -7,8 +7,9 @@ use super::Compiler;
 use super::environment::{Binding, Context, Entries, Environment, Operator};
 use super::operators::{compile_domain, find_recursive_bounds};
 use super::subscripts::{create_changed, create_possible_change, create_unchanged};
-use crate::code::nodes::{create_builtin, create_node};
-use crate::code::{Code, NodeKind};
+use crate::code::nodes::{create_builtin, create_node, finish_node, remove_caches};
+use crate::code::order_sites::{OrderOperator, create_site_operand, is_commutative_fold};
+use crate::code::{Code, Facts, NodeKind};
 
 pub(super) fn compile_builtin<'a>(
     compiler: &mut Compiler<'a>,
@@ -36,14 +37,24 @@ pub(super) fn compile_builtin<'a>(
         });
         let inner = environment.add_scope(Entries::Bindings(bindings.collect()));
         let body = compiler.compile_expression(operator.body, &inner, context)?;
-        return Ok(NodeKind::HigherOrder(
-            builtin,
-            registers,
-            body,
-            compiler.compile_list(others, environment, context)?,
-        ));
+        let mut others = compiler.compile_list(others, environment, context)?;
+        if builtin == Builtin::FoldLeft
+            && let NodeKind::Builtin(Builtin::SetToSeq, operands) = &remove_caches(&others[1]).kind
+            && let [set, _site] = &operands[..]
+            && is_commutative_fold(&body, registers[0], registers[1])
+        {
+            let kind = NodeKind::Builtin(Builtin::SetToSeq, vec![set.clone()]);
+            others[1] = finish_node(&mut compiler.routines, kind, usize::MAX, Facts::CONSTANT);
+        }
+        return Ok(NodeKind::HigherOrder(builtin, registers, body, others));
     }
-    let operands = compiler.compile_list(operands, environment, context)?;
+    let mut operands = compiler.compile_list(operands, environment, context)?;
+    if let Some(operator) = OrderOperator::from_builtin(builtin) {
+        let register = compiler.add_register();
+        if compiler.add_order_site(operator, register) {
+            operands.push(create_site_operand(&mut compiler.store, register));
+        }
+    }
     Ok(match builtin {
         Builtin::Tuple => NodeKind::Record(compiler.store.get_index_set(operands.len()), operands),
         Builtin::Product => {

@@ -7,8 +7,10 @@ mod operators;
 mod subscripts;
 mod usages;
 
+use crate::code::order_sites::{OrderOperator, OrderSites};
 use fleetcheck_tla::{
-    Binder, Bound, Builtin, Diagnostic, Expr, ExprKind, Pattern, Result, Specification, Symbol,
+    Binder, Bound, Builtin, Diagnostic, Expr, ExprKind, Pattern, Result, Span, Specification,
+    Symbol, is_builtin_source,
 };
 use itertools::Itertools;
 
@@ -29,8 +31,9 @@ pub struct Compiler<'a> {
     pub routines: Routines,
     /// The unsupported constructs in the compiled code, which fail only if evaluation reaches them.
     pub unsupported: Vec<Diagnostic>,
-    /// The register and the source of each compiled `CHOOSE`.
-    pub choice_spans: Vec<(Register, fleetcheck_tla::Span)>,
+    pub order_sites: OrderSites,
+    /// The innermost expression being compiled that is not part of a built-in module.
+    user_span: Span,
     specification: &'a Specification,
     operators: OperatorTable<'a>,
     dependencies: DependencyTable,
@@ -60,7 +63,8 @@ impl<'a> Compiler<'a> {
                 ..Routines::default()
             },
             unsupported: Vec::new(),
-            choice_spans: Vec::new(),
+            order_sites: OrderSites::default(),
+            user_span: Span::default(),
             specification,
             operators: OperatorTable::default(),
             dependencies: DependencyTable::new(&specification.definitions),
@@ -113,6 +117,13 @@ impl<'a> Compiler<'a> {
             }))
     }
 
+    /// Returns false if the use of `operator` with the identity `register` is not to be watched.
+    fn add_order_site(&mut self, operator: OrderOperator, register: Register) -> bool {
+        let OrderSites { sites, is_closed } = &mut self.order_sites;
+        sites.extend((!*is_closed).then_some((register, operator, self.user_span)));
+        !*is_closed
+    }
+
     fn add_register(&mut self) -> Register {
         self.routines.register_count += 1;
         self.routines.register_count - 1
@@ -147,10 +158,16 @@ impl<'a> Compiler<'a> {
                 format!("a specification that expands to more than {MAX_NODE_COUNT} expressions");
             return Err(Diagnostic::unsupported(expression.span, feature));
         }
-        grow_stack(|| match context.is_prime_operand {
+        let outer_span = self.user_span;
+        if !is_builtin_source(&self.specification.sources[expression.span.file as usize]) {
+            self.user_span = expression.span;
+        }
+        let code = grow_stack(|| match context.is_prime_operand {
             true => self.compile_prime_operand(expression, environment, context),
             false => self.compile_kind(expression, environment, context),
-        })
+        });
+        self.user_span = outer_span;
+        code
     }
 
     /// A prime moves to the variables of its operand. That must not make `(x = 1)'` an assignment.
@@ -225,7 +242,7 @@ impl<'a> Compiler<'a> {
                 let (mut bounds, inner) = self.compile_bounds(patterns, environment, context)?;
                 let mut body = self.compile_expression(body, &inner, context)?;
                 if *binder == Binder::Choose {
-                    self.choice_spans.push((bounds[0].0, expression.span));
+                    self.add_order_site(OrderOperator::Choose, bounds[0].0);
                 }
                 for (bound, (register, set)) in patterns.iter().zip(&mut bounds) {
                     match *binder == Binder::Exists

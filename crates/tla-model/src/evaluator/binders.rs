@@ -82,18 +82,23 @@ fn find_element(
     Ok(None)
 }
 
-/// Whether another element of `set` than `chosen` satisfies `test`, or the search for one is too long.
+/// Whether another element of `set` than `chosen` satisfies `test` while a permutation changes either, or
+/// the search for one is too long.
 fn may_have_tie(
     evaluator: &mut Evaluator,
     set: Value,
     chosen: Value,
     test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
 ) -> Fallible<bool> {
-    let is_other = |it: &mut Evaluator, element| Ok(element != chosen && test(it, element)?);
-    let find_other = |it: &mut Evaluator| find_element(it, set, &is_other);
+    let (asymmetries, store) = (&evaluator.asymmetries, evaluator.reader.get_store());
+    let rivals = asymmetries.list_rivals(store, set, chosen);
+    if rivals == Value::EMPTY_SET {
+        return Ok(false);
+    }
+    let find_other = |it: &mut Evaluator| find_element(it, rivals, test);
     match evaluator.run_speculation(Optimization::TieSearch, find_other) {
         Some(Ok(other)) => Ok(other.is_some()),
-        Some(Err(fault)) if evaluator.is_recoverable(fault) => Ok(false),
+        Some(Err(fault)) if evaluator.is_recoverable(fault) => Ok(true),
         Some(Err(fault)) => Err(fault),
         None => Ok(true),
     }
@@ -228,6 +233,7 @@ pub(super) fn evaluate_binder(
     if binder == Binder::Choose
         && let Some(base) = find_large_power_set(evaluator, set)?
     {
+        (evaluator.asymmetries).watch_subset_choice(evaluator.reader.get_store(), *register, base);
         return find_subset(evaluator, base, &test)?.ok_or(Fault::Evaluation);
     }
     let set = evaluate_first_bound(evaluator, bounds)?;
@@ -236,11 +242,10 @@ pub(super) fn evaluate_binder(
         _ => {
             let set = read_candidates(evaluator, set, &test)?;
             let chosen = find_element(evaluator, set, &test)?.ok_or(Fault::Evaluation)?;
-            let store = evaluator.reader.get_store();
-            if evaluator.asymmetries.is_watched(store, *register, chosen)
+            if evaluator.asymmetries.is_watched(*register)
                 && may_have_tie(evaluator, set, chosen, &test)?
             {
-                evaluator.asymmetries.record_tie(*register);
+                evaluator.asymmetries.record_asymmetry(*register);
             }
             Ok(chosen)
         }

@@ -63,6 +63,7 @@ pub fn compile_system(
     stop: &Arc<AtomicBool>,
 ) -> Result<(System, Evaluator)> {
     let mut compiler = Compiler::new(specification);
+    compiler.order_sites.is_closed = !options.uses_symmetry || specification.symmetry.is_empty();
     let next = compiler.compile_formula(&behavior.next)?;
     let view = specification
         .view
@@ -76,7 +77,6 @@ pub fn compile_system(
         .map(|generator| import_value(&mut compiler.store, generator))
         .collect();
     let mut system = System {
-        init: compiler.compile_primed_formula(&behavior.init)?,
         rules: Vec::new(),
         handler_probes: Vec::new(),
         view_checks: Vec::new(),
@@ -101,6 +101,11 @@ pub fn compile_system(
             true => compile_temporal_checks(&mut compiler, specification, behavior)?,
             false => TemporalChecks::default(),
         },
+        // The initial states need not be symmetric, so their formula comes last, and is not watched.
+        init: {
+            compiler.order_sites.is_closed = true;
+            compiler.compile_primed_formula(&behavior.init)?
+        },
         unsupported: compiler.unsupported,
         labels: SourceLabels::default(),
     };
@@ -109,6 +114,16 @@ pub fn compile_system(
     for code in (system.view.take_if(has_all_variables).into_iter()).flat_map(|it| it.expressions) {
         let singleton = create_builtin(Builtin::SetLiteral, [code]);
         (system.view_checks).push(create_builtin(Builtin::IsFiniteSet, [singleton]));
+    }
+    // A successor that violates such an invariant then has a new key, so the search does not drop it.
+    // The other states all have the same value, so their number stays.
+    if let Some(view) = &mut system.view {
+        let invariants = specification.list_hidden_invariants().into_iter();
+        let invariants = Vec::from_iter(invariants.map(|index| system.invariants[index].clone()));
+        view.expressions.extend(
+            (!invariants.is_empty())
+                .then(|| create_node(NodeKind::Attempt(create_builtin(Builtin::And, invariants)))),
+        );
     }
     if system.action_constraints.is_empty() {
         system.constraints.append(&mut system.view_checks);
@@ -119,7 +134,7 @@ pub fn compile_system(
         specification,
         evaluator.get_store(),
         &system.group,
-        &compiler.choice_spans,
+        &compiler.order_sites,
     );
     let has_constraints =
         !(specification.constraints.is_empty() && system.action_constraints.is_empty());

@@ -31,11 +31,15 @@ pub fn permute_value(store: &mut Store, permutation: Value, value: Value) -> Val
         }
         Kind::Function => {
             let domain = store.get_domain(value).expect("the value is a function");
-            let new_domain = permute_value(store, permutation, domain);
             let length = store.get_items(value).len();
+            // Permuting a key twice would take exponential time on nested keys.
+            let keys: smallvec::SmallVec<[Value; 8]> = (0..length)
+                .map(|index| permute_value(store, permutation, store.get_items(domain)[index]))
+                .collect();
+            store.stack.extend_from_slice(&keys);
+            let new_domain = store.finish_set(start);
             store.stack.resize(start + length, Value::NONE);
-            for index in 0..length {
-                let key = permute_value(store, permutation, store.get_items(domain)[index]);
+            for (index, key) in keys.into_iter().enumerate() {
                 let item = permute_value(store, permutation, store.get_items(value)[index]);
                 let new_index = store.find_element(new_domain, key);
                 store.stack[start + new_index.expect("the image has the key")] = item;

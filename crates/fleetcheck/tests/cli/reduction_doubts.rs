@@ -1,0 +1,284 @@
+//! A `SYMMETRY`, a `VIEW` or a constraint that may hide a violation is settled by a bounded search, or is a doubt.
+
+use serde_json::Value;
+
+use crate::doubts::{create_sandbox, write_suite};
+use crate::local_cluster::{CLUSTER, TestCluster};
+use crate::support::{Sandbox, assert_contains};
+
+const SYMMETRIC: &str = "INIT Init NEXT Next INVARIANT Safe SYMMETRY Swaps
+CONSTANTS First = a None = m Nodes = {a, z}";
+/// Has few states under either reduction, and infinitely many without both.
+const UNBOUNDED: &str = "VIEW View CONSTANT Increment = 1";
+const BOUNDED: &str = "CONSTANT Increment = 0";
+
+/// `Safe` is on line 10. The search with symmetry keeps the states with `owner = a`.
+fn create_symmetric_sandbox(invariant: &str, config: &str) -> Sandbox {
+    let body = format!(
+        r"INSTANCE FiniteSets INSTANCE Bags INSTANCE Sequences
+CONSTANTS Nodes, None, First, Increment
+VARIABLES owner, members, ticks
+Swaps == Permutations(Nodes)  View == <<owner, members>>
+Init == owner = (CHOOSE node \in Nodes : TRUE) /\ members = {{}} /\ ticks = 0
+Next == owner' \in Nodes /\ members' = Nodes /\ ticks' = ticks + Increment
+Ext == INSTANCE SequencesExt
+Safe == {invariant}"
+    );
+    let sandbox = create_sandbox(&body, &format!("{SYMMETRIC} {config}"));
+    // The text of the community module, for which the checker has a native operator.
+    let module = r"INSTANCE FiniteSets
+IsInjective(f) == \A a, b \in DOMAIN f : f[a] = f[b] => a = b
+SetToSeq(S) == CHOOSE f \in [1..Cardinality(S) -> S] : IsInjective(f)";
+    sandbox.write_module("SequencesExt", module);
+    sandbox
+}
+
+#[track_caller]
+fn check_main(sandbox: &Sandbox, options: &str, expected_exit_code: i32) -> Value {
+    let command = format!("check Main.tla --json {options}");
+    sandbox
+        .run_command(&command, expected_exit_code)
+        .parse_json()
+}
+
+#[track_caller]
+fn assert_doubt(result: &Value, name: &str, line: u32) {
+    let doubt = &result["doubts"][0];
+    assert_eq!(
+        (&doubt["name"], &doubt["line"]),
+        (&name.into(), &line.into())
+    );
+    assert_eq!(doubt["file"], "Main.tla");
+}
+
+/// Each holds if `owner = a`, and is false otherwise.
+const ASYMMETRIC_FORMULAS: [&str; 5] = [
+    "owner = First",
+    r"members = {} \/ owner = CHOOSE node \in members : TRUE",
+    r"members = {} \/ owner = Head(Ext!SetToSeq(members))",
+    r#"ToString(owner) = "a""#,
+    r"(CHOOSE node \in {None, owner} : TRUE) # None",
+];
+
+#[test]
+fn a_small_model_has_the_violation_that_its_symmetry_hides() {
+    let short_circuit = r"\E node \in Nodes : 1 \div (IF node = owner THEN 1 ELSE 0) = 1";
+    for invariant in ASYMMETRIC_FORMULAS.iter().chain([&short_circuit]) {
+        let sandbox = create_symmetric_sandbox(invariant, BOUNDED);
+        let result = check_main(&sandbox, "--allow all --schedule-out schedule.json", 1);
+        assert_eq!(result["violation"]["length"], 1, "{invariant}");
+        assert_contains(&result["warnings"].to_string(), "hides a violation");
+        sandbox.run_command("replay Main.tla schedule.json", 1);
+    }
+}
+
+#[test]
+fn a_small_model_settles_a_doubt_and_keeps_the_count_of_tlc() {
+    let invariant = r"(CHOOSE node \in Nodes : TRUE) \in Nodes";
+    let sandbox = create_symmetric_sandbox(invariant, BOUNDED);
+    for options in ["", "--local-cluster 2 --full-width"] {
+        let result = check_main(&sandbox, options, 0);
+        assert_eq!(result["states"], 2);
+        assert_eq!(result["reductions"]["unreduced_states"], 3);
+        assert!(result["doubts"].is_null());
+    }
+}
+
+#[test]
+fn an_asymmetric_line_of_a_large_model_is_a_doubt() {
+    for formula in ASYMMETRIC_FORMULAS {
+        let sandbox = create_symmetric_sandbox(&format!(r"({formula}) \in BOOLEAN"), UNBOUNDED);
+        let result = check_main(&sandbox, "--allow symmetry", 0);
+        assert_eq!(result["doubts"][0]["name"], "symmetry", "{formula}");
+    }
+    // The chosen value is the one that no permutation changes.
+    let invariant =
+        r"(CHOOSE node \in {None} \cup (members \ {owner}) : TRUE) \in Nodes \cup {None}";
+    let sandbox = create_symmetric_sandbox(invariant, UNBOUNDED);
+    assert_doubt(&check_main(&sandbox, "--allow symmetry", 0), "symmetry", 10);
+}
+
+#[test]
+fn operators_that_keep_the_symmetry_are_no_doubt() {
+    for invariant in [
+        "BagCardinality(SetToBag(members)) <= 2",
+        r"(CHOOSE node \in Nodes : node = owner) = owner",
+        r#"ToString(Cardinality(members)) # "3""#,
+        "Assert(TRUE, ToString(owner))",
+    ] {
+        let result = check_main(&create_symmetric_sandbox(invariant, UNBOUNDED), "", 0);
+        assert!(result["doubts"].is_null(), "{invariant}");
+    }
+}
+
+#[test]
+fn a_finished_search_with_a_doubt_is_incomplete_and_keeps_its_counts() {
+    let sandbox = create_symmetric_sandbox(r"owner = First \/ TRUE", UNBOUNDED);
+    let expected = check_main(&sandbox, "--allow symmetry", 0);
+    let cluster = TestCluster::start(&sandbox, 1);
+    for options in ["", CLUSTER] {
+        let result = check_main(&sandbox, options, 3);
+        assert_doubt(&result, "symmetry", 10);
+        assert_eq!(result["verdict"], "incomplete");
+        assert_eq!(result["properties_checked"].as_array().unwrap().len(), 0);
+        for field in ["states", "transitions", "state_digest", "saved"] {
+            assert_eq!(result[field], expected[field], "{field}");
+        }
+        let run_id = &result["run_id"];
+        let report = sandbox.run_command(&format!("report {run_id} {options}"), 0);
+        assert_contains(report.get_first_line(), "a doubt is unsettled (symmetry)");
+        assert_contains(&report.stdout, "--allow symmetry");
+        let runs = sandbox.run_command(&format!("runs {options}"), 0);
+        assert_contains(&runs.stdout, "incomplete");
+    }
+    cluster.wait_for_result(1, 3);
+    sandbox.run_command("diff 1 2", 0);
+    write_suite(&sandbox, "");
+    let output = sandbox.run_command("suite suite.toml --junit junit.xml", 3);
+    assert_contains(&output.stdout, "doubt: Main.tla:10: ");
+    assert_contains(&sandbox.read_file("junit.xml"), "Main.tla:10: ");
+}
+
+#[test]
+fn a_running_search_prints_its_doubt() {
+    let sandbox = create_symmetric_sandbox(r"owner = First \/ TRUE", "CONSTANT Increment = 1");
+    for options in ["", "--local-cluster 1"] {
+        let mut command =
+            sandbox.create_command(&format!("check Main.tla --deadline 300s {options}"));
+        let command = command.stdout(std::process::Stdio::null());
+        let mut child = command
+            .stderr(std::process::Stdio::piped())
+            .spawn()
+            .unwrap();
+        crate::support::read_after_marker(child.stderr.take().unwrap(), "doubt: Main.tla:10: ");
+        let pid = rustix::process::Pid::from_child(&child);
+        rustix::process::kill_process(pid, rustix::process::Signal::INT).unwrap();
+        assert_eq!(child.wait().unwrap().code(), Some(3));
+    }
+}
+
+/// `Count` is on line 5, and `Safe` on line 8.
+fn create_view_sandbox(action: &str, invariant: &str) -> Sandbox {
+    let body = format!(
+        r"VARIABLES phase, sent
+Init == phase = 0 /\ sent = 0
+Count == {action}
+Next == (phase' = 1 - phase /\ UNCHANGED sent) \/ (Count /\ UNCHANGED phase)
+View == phase
+Safe == {invariant}"
+    );
+    create_sandbox(&body, "INIT Init NEXT Next INVARIANT Safe VIEW View")
+}
+
+#[test]
+fn a_successor_that_violates_an_invariant_is_not_dropped() {
+    let sandbox = create_view_sandbox("sent' = sent + 1", "sent < 1");
+    let result = check_main(&sandbox, "--schedule-out schedule.json", 1);
+    assert_eq!(result["violation"]["length"], 1);
+    assert!(
+        result["warnings"].is_null(),
+        "only a later search has found it"
+    );
+    sandbox.run_command("replay Main.tla schedule.json", 1);
+}
+
+#[test]
+fn a_small_model_has_the_violation_that_its_view_hides() {
+    let sandbox = create_view_sandbox("sent' = sent + 1", "sent < 300");
+    for options in ["", "--view off", "--local-cluster 1"] {
+        assert_eq!(check_main(&sandbox, options, 1)["violation"]["length"], 300);
+    }
+    let result = check_main(&sandbox, "--max-depth 299", 0);
+    assert_eq!(result["reductions"]["unreduced_states"], 599);
+}
+
+#[test]
+fn view_off_counts_all_states() {
+    let sandbox = create_view_sandbox("sent' = (sent + 1) % 3", r#"TLCGet("level") < 9"#);
+    assert_eq!(check_main(&sandbox, "", 0)["states"], 2);
+    assert_eq!(check_main(&sandbox, "--view off", 0)["states"], 6);
+}
+
+#[test]
+fn a_view_is_a_doubt_only_if_something_depends_on_what_it_hides() {
+    for (action, invariant, expected_line) in [
+        ("sent' = sent + 1", "phase < 2", None),
+        ("LET next == sent + 1 IN sent' = next", "TRUE", None),
+        ("sent' = sent + 1", "sent >= 0", Some(8)),
+        (r"sent >= 0 /\ sent' = sent + 1", "TRUE", Some(5)),
+        (r"sent' = sent + 1 /\ sent' = sent + 1", "TRUE", Some(5)),
+        (
+            r"LET next == sent + 1 IN next > 0 /\ sent' = next",
+            "TRUE",
+            Some(5),
+        ),
+        (r"sent' \in {sent + 1}", "TRUE", Some(5)),
+    ] {
+        let result = check_main(&create_view_sandbox(action, invariant), "--allow view", 0);
+        assert_eq!(
+            result["doubts"][0]["line"].as_u64(),
+            expected_line,
+            "{action}"
+        );
+        assert_eq!(result["states"], 2);
+    }
+    check_main(&create_view_sandbox("sent' = sent + 1", "sent >= 0"), "", 3);
+}
+
+/// `Bound` is on line 7.
+fn create_retry_sandbox(next: &str, config: &str) -> Sandbox {
+    let body = format!(
+        r"VARIABLES attempts, isSent
+Retry == attempts' = attempts + 1 /\ UNCHANGED isSent
+Send == ~isSent /\ isSent' = TRUE /\ UNCHANGED attempts
+Spec == attempts = 0 /\ isSent = FALSE /\ [][{next}]_<<attempts, isSent>> /\ WF_<<attempts, isSent>>({next})
+Bound == attempts <= 3
+StepBound == attempts' <= 3
+Sent == <>isSent
+Answered == attempts = 2 ~> isSent"
+    );
+    create_sandbox(
+        &body,
+        &format!("SPECIFICATION Spec CHECK_DEADLOCK FALSE {config}"),
+    )
+}
+
+#[test]
+fn a_constraint_that_leaves_a_liveness_property_undecided_is_a_doubt() {
+    for (next, config, line) in [
+        (r"(~isSent /\ Retry) \/ Send", "CONSTRAINT Bound", 7),
+        (
+            r"(~isSent /\ Retry) \/ Send",
+            "ACTION_CONSTRAINT StepBound",
+            8,
+        ),
+        ("Retry", "CONSTRAINT Bound", 7),
+    ] {
+        for property in ["Sent", "Answered"] {
+            let sandbox = create_retry_sandbox(next, &format!("{config} PROPERTY {property}"));
+            let result = check_main(&sandbox, "", 3);
+            assert_doubt(&result, "constrained-liveness", line);
+            assert!(!result["properties_checked"].to_string().contains(property));
+            check_main(&sandbox, "--skip-liveness", 0);
+            let output = sandbox.run_command("check Main.tla --allow constrained-liveness", 0);
+            assert_contains(
+                output.get_first_line(),
+                "assuming that the constraints hide no",
+            );
+        }
+    }
+}
+
+#[test]
+fn a_constraint_that_cuts_no_pending_behaviour_is_no_doubt() {
+    for (next, property) in [
+        (r"(attempts < 3 /\ Retry) \/ Send", "Answered"),
+        (
+            r"Send \/ (isSent /\ Retry) \/ (attempts = 1 /\ attempts' = 0 /\ UNCHANGED isSent)",
+            "Sent",
+        ),
+    ] {
+        let sandbox = create_retry_sandbox(next, &format!("CONSTRAINT Bound PROPERTY {property}"));
+        assert!(check_main(&sandbox, "", 0)["doubts"].is_null());
+    }
+}

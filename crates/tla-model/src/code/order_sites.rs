@@ -1,0 +1,86 @@
+//! The uses of the operators whose results depend on the order or the names of model values.
+
+use fleetcheck_tla::{Builtin, Span};
+
+use super::nodes::{create_constant, list_operands};
+use super::{Code, NodeKind, Register};
+use crate::fault::grow_stack;
+use crate::value::Store;
+
+#[derive(Clone, Copy)]
+pub enum OrderOperator {
+    Choose,
+    SetToSeq,
+    ToString,
+}
+
+impl OrderOperator {
+    pub fn from_builtin(builtin: Builtin) -> Option<Self> {
+        match builtin {
+            Builtin::SetToSeq => Some(Self::SetToSeq),
+            Builtin::ToString => Some(Self::ToString),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct OrderSites {
+    /// A register identifies each: that of a `CHOOSE`, or that of [`create_site_operand`].
+    pub sites: Vec<(Register, OrderOperator, Span)>,
+    /// Further sites cannot break a symmetry, and are not listed.
+    pub is_closed: bool,
+}
+
+/// Creates the additional last operand of a builtin that is a site.
+pub fn create_site_operand(store: &mut Store, register: Register) -> Code {
+    create_constant(store.create_integer(register as i32))
+}
+
+pub fn get_site_register(store: &Store, operand: &Code) -> Register {
+    match operand.kind {
+        NodeKind::Constant(value) if let Ok(register) = store.get_integer(value) => {
+            register as Register
+        }
+        _ => unreachable!("the operand of a site is an integer constant"),
+    }
+}
+
+/// Whether a fold with the operator `body` has the same result for every order of its items: it ignores
+/// `item`, or combines `accumulator` with another value by a commutative and associative operator.
+pub fn is_commutative_fold(body: &Code, accumulator: Register, item: Register) -> bool {
+    use Builtin::{Add, And, Intersection, Multiply, Or, Union};
+    let is_accumulator =
+        |code| matches!(remove_scopes(code).kind, NodeKind::Local(it) if it == accumulator);
+    match &remove_scopes(body).kind {
+        NodeKind::Builtin(Add | Multiply | Union | Intersection | And | Or, operands)
+            if let [left, right] = &operands[..]
+                && (is_accumulator(left) && !may_read_register(right, accumulator)
+                    || is_accumulator(right) && !may_read_register(left, accumulator)) =>
+        {
+            true
+        }
+        _ => !may_read_register(body, item),
+    }
+}
+
+fn remove_scopes(mut code: &Code) -> &Code {
+    while let NodeKind::Scope(_, body) | NodeKind::Deferred(_, body) = &code.kind {
+        code = body;
+    }
+    code
+}
+
+fn may_read_register(code: &Code, register: Register) -> bool {
+    fn visit(code: &Code, register: Register, visited: &mut rustc_hash::FxHashSet<usize>) -> bool {
+        code.facts.least_register <= register
+            && visited.insert(std::ptr::from_ref(&**code).addr())
+            && match &code.kind {
+                NodeKind::Local(other) => *other == register,
+                NodeKind::Call(..) => true,
+                kind => (list_operands(kind).into_iter())
+                    .any(|operand| grow_stack(|| visit(operand, register, visited))),
+            }
+    }
+    visit(code, register, &mut Default::default())
+}

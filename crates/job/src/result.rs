@@ -63,6 +63,9 @@ pub struct RunResult {
     pub level_counts: Option<Vec<u128>>,
     /// The checksum of all states, in hexadecimal. It is 0 without the audit, which computes it.
     pub state_digest: String,
+    /// Different sets of states can have this digest, because the `SYMMETRY` has too many permutations.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_digest_partial: bool,
     pub worker_states: Vec<u128>,
     /// Chunks that a worker expanded for another.
     pub stolen_chunks: u64,
@@ -275,6 +278,7 @@ impl RunResult {
             depth: level_counts.as_deref().map(compute_depth),
             level_counts,
             state_digest: format_digest(checksum),
+            is_digest_partial: false,
             worker_states: Vec::new(),
             stolen_chunks: 0,
             execution: None,

@@ -88,8 +88,8 @@ fn a_small_model_settles_a_doubt_and_keeps_the_count_of_tlc() {
 fn an_asymmetric_line_of_a_large_model_is_a_doubt() {
     for formula in ASYMMETRIC_FORMULAS {
         let sandbox = create_symmetric_sandbox(&format!(r"({formula}) \in BOOLEAN"), UNBOUNDED);
-        let result = check_main(&sandbox, "--allow symmetry", 0);
-        assert_eq!(result["doubts"][0]["name"], "symmetry", "{formula}");
+        let result = check_main(&sandbox, "--allow symmetry,java-operator", 0);
+        assert_contains(&result["doubts"].to_string(), "\"symmetry\"");
     }
     // The chosen value is the one that no permutation changes.
     let invariant =

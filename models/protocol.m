@@ -40,6 +40,7 @@ const
   FILTER_OLD_LEVELS: true;      -- A restored shard, whose table is empty, checks candidates against its runs.
   REPLAY_MISSED_PIECES: true;   -- A stale copy is not taken for a current one.
   SELECT_LONGEST_CHAIN: true;   -- The owner is the member with the longest chain, not the previous owner.
+  KEEP_OPEN_LEVEL: true;        -- An epoch does not roll the shards back to the start of their level.
   RECOMPUTE_LOST_SHARDS: true;  -- The search does not wait for a copy.
   JOIN_BETWEEN_ROUNDS: true;    -- A join aborts no round.
   MOVE_AFTER_CATCH_UP: true;    -- A shard moves only to a member that has all its runs.
@@ -559,19 +560,23 @@ end;
 
 -- The inventory at the start of an epoch.
 procedure assign_shards();
-var owner: WorkerId;
+var owner: WorkerId; kept_position: Position;
 begin
   for h: ShardId do
+    kept_position := is_member[shards[h].owner] ? get_shard_position(h) : 0;
     owner := select_owner(h);
     cover "stale copy is restored"
       owner != shards[h].owner & 0 < get_position(owner, h) & get_position(owner, h) < ledger.position;
     cover "delta is restored" owner != shards[h].owner & !is_level_start(get_position(owner, h));
     if owner != shards[h].owner then
-      assert !is_member[shards[h].owner] | get_position(owner, h) > get_shard_position(h)
-        "a survivor never rolls back";
       discard_table(h);
       shards[h].owner := owner;
     end;
+    if !KEEP_OPEN_LEVEL then
+      remove_deltas(chains[owner][h]);
+      discard_table(h);
+    end;
+    assert get_shard_position(h) >= kept_position "a survivor never rolls back";
     assert forall w: WorkerId do is_member[w] -> get_position(w, h) <= get_shard_position(h) end
       "durable work is not repeated";
   end;

@@ -66,8 +66,8 @@ only be late afterwards. With 5 members and *F* = 2:
 2. B polls. C, D and E answer, and none has the entry. D and E elect B, and C's vote is late.
 3. A resumes, and sends the entry to C. With B's old acknowledgement, it commits. B leads without it.
 
-That takes one silent member, *F* − 1 old disks and *F* − 1 late members, so it needs 2*F* − 1 to be a majority. By that arithmetic, which no run has confirmed at these sizes, it applies
-to 9, 12, 13 and 15 or more members. **There, a member that is late for a recovery counts among the failed third.** The first entry's quorum has a like schedule of 12 steps.
+That takes one silent member, *F* − 1 old disks and *F* − 1 late members, so it needs 2*F* − 1 to be a majority. That holds for
+9, 12, 13 and 15 or more members; with 9, the model follows that schedule in 21 steps. **There, a member that is late for a recovery counts among the failed third.** The first entry's quorum has a like schedule of 12 steps.
 
 The safe alternative lets only silent members reduce the number of possible old disks. An earlier version of the model verified it with 3 members. It was not adopted, because a member that
 answers polls but never stores an entry, as on a full disk, would then block the recovery for ever.
@@ -77,7 +77,7 @@ poll after a wipe. So the rows with 3 and 4 members say little about what only l
 
 ## Guesses that were wrong
 
-- **A member must hold its admitting entry before it votes.** Confirming it with any part of the log lost nothing, with 3 members and up to 3 entries. A majority without it holds that entry, so it
+- **A member must hold its admitting entry before it votes.** Confirming it with any part of the log lost nothing in the first version, with 3 members and up to 3 entries. A majority without it holds that entry, so it
   is merely a lagging member. The wait stays, since the promise is that a node catches up before it votes.
 - **An admitted member must refuse the leaders before its admission.** Allowing them lost nothing with 3 members and 2 restarts, so that is no planted defect. It stays too.
 - **The second question is needed.** With permits it was not, at 20,591,447 states of 3 members and 5,507,953 of 4, without the 20 s rule. The poll is the first answer and the vote the second, provided

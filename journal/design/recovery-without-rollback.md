@@ -322,7 +322,7 @@ The simplest draft of each rule below is wrong. I suspected each while writing t
 | A replay needs only equations 1 and 4 (`CHECK_REPLAYS`) | It drops the task with the least origin. Another parent supplies the state, so every tally agrees. | 41 |
 | An owner keeps its table after a corrupt run (`DISCARD_TABLE`) | Candidates of level 2 enter the rebuilt level 1, and the ledger fails falsely. | 26 |
 
-The lengths 33 and 53 are without the invariant "the ledger fails only after a bug". `models/protocols.toml` has all 19 defects.
+The lengths 33 and 53 are without the invariant "the ledger fails only after a bug". `models/protocols.toml` has all 20 defects.
 
 One violation was not expected. With two planted bugs, a task that is counted twice and then dropped balances every equation. The ledger adds up what members say
 that they have expanded, so it cannot see that, today either. The model allows one bug in a run.

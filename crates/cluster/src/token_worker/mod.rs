@@ -1,4 +1,4 @@
-//! The process of a token worker. It holds no log and no vote, so it may come and go at any time.
+//! A worker that joins with a token. It holds no log and no vote, so it may come and go at any time.
 
 mod locator;
 
@@ -11,11 +11,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use fleetcheck_engine::MemoryPool;
 use tokio::net::TcpListener;
-use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use self::locator::LeaderLocator;
 pub use self::locator::WorkerRefused;
@@ -40,21 +39,19 @@ pub struct TokenWorkerOptions {
     pub memory_limit: u64,
 }
 
+/// Dropping it ends the worker without a hand-over.
 pub struct TokenWorker {
-    runtime: Runtime,
     worker: Arc<WorkerHandle>,
     locator: LeaderLocator,
-    /// The process stops if one of them panics.
     tasks: JoinSet<()>,
     _directory_lock: File,
 }
 
 impl TokenWorker {
-    pub fn start(options: TokenWorkerOptions) -> Result<Self> {
+    /// Starts the worker on the current runtime.
+    pub fn start(options: TokenWorkerOptions, memory_pool: Arc<MemoryPool>) -> Result<Self> {
         let directory_lock = lock_directory(&options.data_directory)?;
         let (network, acceptor) = options.token.create_endpoints(options.build_id)?;
-        let memory_pool = MemoryPool::new(options.memory_limit);
-        let runtime = create_runtime(options.thread_count, memory_pool.clone())?;
         let (leader_sender, leaders) = watch::channel(None);
         let local_address = options.listener.local_addr()?.to_string();
         let context = WorkerContext {
@@ -70,14 +67,11 @@ impl TokenWorker {
             leaders,
         };
         tracing::info!(node_id = context.node_id, token = %options.token.id, address = context.address, build = options.build_id, "started");
-        let (mut tasks, guard) = (JoinSet::new(), runtime.enter());
         options.listener.set_nonblocking(true)?;
-        let listener = TcpListener::from_std(options.listener)?;
+        let (listener, mut tasks) = (TcpListener::from_std(options.listener)?, JoinSet::new());
         let worker = Arc::new(WorkerHandle::start(context, &mut tasks));
         tasks.spawn(accept_links(listener, Arc::new(acceptor), worker.clone()));
-        drop(guard);
         Ok(Self {
-            runtime,
             worker,
             locator: LeaderLocator {
                 network,
@@ -89,37 +83,56 @@ impl TokenWorker {
         })
     }
 
-    /// Returns `Ok` once the worker has left after SIGTERM or SIGINT. A second signal ends the hand-over.
-    pub fn run(mut self) -> Result<()> {
-        let serve = async {
-            let mut terminate = signal(SignalKind::terminate())?;
-            let mut interrupt = signal(SignalKind::interrupt())?;
-            let mut wait_for_signal = async || {
-                tokio::select! {
-                    _ = terminate.recv() => {}
-                    _ = interrupt.recv() => {}
-                }
-            };
-            tokio::select! {
-                () = wait_for_signal() => {}
-                error = wait_for_panic(&mut self.tasks) => return Err(error.into()),
-                refusal = self.locator.track_leader(self.worker.watch_log_status()) => {
-                    return Err(refusal.into());
-                }
-            }
-            tokio::select! {
-                () = self.worker.leave_cluster() => tracing::info!("left the cluster"),
-                () = wait_for_signal() => {}
-                () = sleep(HANDOVER_TIMEOUT) => {
-                    tracing::warn!("the hand-over took over {HANDOVER_TIMEOUT:?}; other workers rebuild the states");
-                }
-            }
-            Ok(())
-        };
-        let result = self.runtime.block_on(serve);
-        self.runtime.shutdown_background();
-        result
+    /// Follows the leaders until the cluster refuses this worker or a task panics, and returns the cause.
+    pub async fn follow_leaders(&mut self) -> anyhow::Error {
+        tokio::select! {
+            error = wait_for_panic(&mut self.tasks) => error.into(),
+            refusal = self.locator.track_leader(self.worker.watch_log_status()) => refusal.into(),
+        }
     }
+
+    /// Returns once the worker has handed its shards over, or cannot.
+    pub async fn leave_cluster(&self) {
+        match timeout(HANDOVER_TIMEOUT, self.worker.leave_cluster()).await {
+            Ok(()) => tracing::info!("left the cluster"),
+            Err(_) => tracing::warn!(
+                "the hand-over took over {HANDOVER_TIMEOUT:?}; other workers rebuild the states"
+            ),
+        }
+    }
+}
+
+/// The context of an error with which a worker cannot start.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot start the worker")]
+pub struct StartFailure;
+
+/// Returns `Ok` once the worker has left after SIGTERM or SIGINT. A second signal ends the hand-over.
+pub fn run_token_worker(options: TokenWorkerOptions) -> Result<()> {
+    let memory_pool = MemoryPool::new(options.memory_limit);
+    let runtime = create_runtime(options.thread_count, memory_pool.clone())?;
+    let result = runtime.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut wait_for_signal = async || {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+        };
+        let mut worker = TokenWorker::start(options, memory_pool).context(StartFailure)?;
+        tokio::select! {
+            () = wait_for_signal() => {}
+            error = worker.follow_leaders() => return Err(error),
+        }
+        tokio::select! {
+            () = worker.leave_cluster() => {}
+            () = wait_for_signal() => {}
+        }
+        Ok(())
+    });
+    runtime.shutdown_background();
+    result
 }
 
 /// Two workers in one directory would overwrite each other's segments.

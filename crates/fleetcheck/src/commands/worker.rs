@@ -7,7 +7,9 @@ use clap::{Arg, Args};
 use fleetcheck_cluster::config::{Role, validate_address};
 use fleetcheck_cluster::node::bind_listener;
 use fleetcheck_cluster::token::Token;
-use fleetcheck_cluster::token_worker::{TokenWorker, TokenWorkerOptions, WorkerRefused};
+use fleetcheck_cluster::token_worker::{
+    StartFailure, TokenWorkerOptions, WorkerRefused, run_token_worker,
+};
 
 use super::node::{NodeArguments, run_node};
 use crate::arguments::get_default_data_directory;
@@ -42,11 +44,11 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<ExitStatus> {
     let Some(path) = &arguments.token_file else {
         return run_node(Role::Worker, &arguments.node);
     };
-    let worker = (create_options(path, arguments).and_then(TokenWorker::start))
-        .context("cannot start the worker")
-        .map_err(mark_invalid)?;
-    match worker.run() {
-        Err(error) if error.is::<WorkerRefused>() => Err(mark_invalid(error)),
+    let options = create_options(path, arguments).context(StartFailure);
+    match options.and_then(run_token_worker) {
+        Err(error) if error.is::<StartFailure>() || error.is::<WorkerRefused>() => {
+            Err(mark_invalid(error))
+        }
         result => result.map(|()| ExitStatus::Success),
     }
 }

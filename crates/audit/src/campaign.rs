@@ -12,8 +12,10 @@ use crate::workload::Workloads;
 pub enum Scenario {
     /// Faults at random times, or directly after a saved result
     Standard,
-    /// Nodes are also added and removed, and founders return with disks from before that
+    /// Members are replaced under their index, token workers come and go, and old disks return
     Membership,
+    /// Backups and old logs are restored under faults, and at the end into a new cluster
+    Backups,
     /// The data directories are small file systems, and victims' disks fill up; needs root
     FullDisk,
     /// Faults start during the liveness check or the search for a counterexample

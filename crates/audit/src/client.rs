@@ -27,6 +27,8 @@ pub struct Session<'a> {
     cluster_option: &'a str,
     workloads: &'a Workloads,
     recorder: &'a Recorder,
+    /// A restore would bring deleted runs back.
+    pub(crate) may_delete: bool,
     observations: Mutex<Observations>,
     /// Set when the faults stop. Clients then submit no further run.
     deadline: OnceLock<Instant>,
@@ -52,6 +54,7 @@ impl<'a> Session<'a> {
             cluster_option,
             workloads,
             recorder,
+            may_delete: true,
             observations: Mutex::default(),
             deadline: OnceLock::new(),
         }
@@ -80,12 +83,24 @@ impl<'a> Session<'a> {
                 .try_for_each(|client| client.join().expect("no client panics"))?;
             outcome
         })?;
-        let deadline = *self.deadline.wait();
-        self.read_until_answered(&Request::List, deadline)?;
-        for run in self.list_known_runs() {
-            self.read_until_answered(&Request::Status { run }, deadline)?;
-        }
+        self.read_runs(self.list_known_runs(), *self.deadline.wait())?;
         self.replay_schedules()
+    }
+
+    fn read_runs(&self, runs: Vec<RunId>, deadline: Instant) -> Result<()> {
+        self.read_until_answered(&Request::List, deadline)?;
+        (runs.into_iter())
+            .try_for_each(|run| self.read_until_answered(&Request::Status { run }, deadline))
+    }
+
+    /// Reads every run of this session from another cluster, into the same history.
+    pub(crate) fn read_moved_runs(&self, binary: &Program, cluster_option: &str) -> Result<()> {
+        Session::new(binary, cluster_option, self.workloads, self.recorder)
+            .read_runs(self.list_known_runs(), Instant::now() + COMPLETION_TIMEOUT)
+    }
+
+    pub(crate) fn count_known_runs(&self) -> usize {
+        self.lock_observations().workload_by_run.len()
     }
 
     pub(crate) fn count_saved_runs(&self) -> usize {
@@ -113,7 +128,7 @@ impl<'a> Session<'a> {
     fn run_client(&self, mut rng: Rng) -> Result<()> {
         while self.deadline.get().is_none() {
             // A submission that is still in transit would create its deleted run again.
-            let is_deleted = rng.u8(..4) == 0;
+            let is_deleted = rng.u8(..4) == 0 && self.may_delete;
             let mut runs = Vec::new();
             for _ in 0..rng.u8(1..=2) {
                 runs.extend(self.submit_run(&mut rng, !is_deleted)?);

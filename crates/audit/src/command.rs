@@ -72,15 +72,15 @@ impl Program {
         })
     }
 
-    /// Runs the program, and fails unless its exit code is 0.
-    pub(crate) fn run_checked(&self, arguments: &[&str]) -> Result<()> {
+    /// Runs the program, and fails unless its exit code is 0. Returns its output.
+    pub(crate) fn run_checked(&self, arguments: &[&str]) -> Result<Value> {
         let response = self.run_command(arguments, COMMAND_TIMEOUT)?;
         anyhow::ensure!(
             response.exit == Exit::Code(0),
             "{:?} failed: {response:?}",
             self.command_line
         );
-        Ok(())
+        Ok(response.output)
     }
 }
 

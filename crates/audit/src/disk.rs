@@ -12,6 +12,7 @@ use crate::command::{Program, format_path};
 use crate::namespace::Namespace;
 
 pub const DATA_DIRECTORY: &str = "data";
+pub const TOKEN_FILE: &str = "worker.token";
 pub const CLUSTER_FILE: &str = "cluster.toml";
 
 /// A directory with the node's own copy of the configuration, and its data directory.
@@ -43,13 +44,37 @@ impl Disk {
         Ok(disk)
     }
 
-    /// Copies the files that `node` needs from `source_directory`, and saves a first snapshot.
-    pub fn install_configuration(&self, source_directory: &Path, node: usize) -> Result<()> {
-        for name in [CLUSTER_FILE, "ca.pem", &format!("node-{node}.pem")] {
+    /// Copies the files `names` from `source_directory`, and saves a first snapshot.
+    pub fn install_configuration(&self, source_directory: &Path, names: &[&str]) -> Result<()> {
+        for name in names {
             fs::copy(source_directory.join(name), self.directory.join(name))?;
         }
         fs::create_dir(self.directory.join(DATA_DIRECTORY))?;
         self.save_snapshot()
+    }
+
+    /// Copies the file `name` from `source_directory`. With `includes_snapshot`, no rollback undoes that.
+    pub fn update_file(
+        &self,
+        source_directory: &Path,
+        name: &str,
+        includes_snapshot: bool,
+    ) -> Result<()> {
+        let directories = [&self.directory, &self.snapshot_directory];
+        for directory in &directories[..=usize::from(includes_snapshot)] {
+            let temporary_path = directory.join("update");
+            fs::copy(source_directory.join(name), &temporary_path)?;
+            fs::rename(temporary_path, directory.join(name))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the logs in the last snapshot.
+    pub fn list_old_logs(&self) -> Result<Vec<PathBuf>> {
+        let entries = fs::read_dir(self.snapshot_directory.join(DATA_DIRECTORY))?;
+        let mut paths = (entries.map(|entry| Ok(entry?.path()))).collect::<Result<Vec<_>>>()?;
+        paths.retain(|path| path.extension().is_some_and(|it| it == "redb"));
+        Ok(paths)
     }
 
     /// Leaves only `free_byte_count` bytes free, until the returned file is dropped.
@@ -76,7 +101,11 @@ impl Disk {
     }
 
     pub fn remove_data(&self) -> Result<()> {
-        Ok(fs::remove_dir_all(self.directory.join(DATA_DIRECTORY))?)
+        let path = self.directory.join(DATA_DIRECTORY);
+        if path.exists() {
+            fs::remove_dir_all(path)?;
+        }
+        Ok(())
     }
 
     /// Truncates each segment file, inverts one of its bits, or leaves it intact. Returns the
@@ -108,5 +137,7 @@ fn replace_directory(source: &Path, destination: &Path) -> Result<()> {
     if destination.exists() {
         fs::remove_dir_all(destination)?;
     }
-    Program::new("cp").run_checked(&["-r", format_path(source)?, format_path(destination)?])
+    Program::new("cp")
+        .run_checked(&["-r", format_path(source)?, format_path(destination)?])
+        .map(drop)
 }

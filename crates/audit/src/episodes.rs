@@ -30,15 +30,16 @@ impl FaultInjector<'_, '_> {
     pub fn run_episodes(&mut self) -> Result<()> {
         let is_membership = self.get_scenario() == Scenario::Membership;
         for episode_index in 0..self.cluster.campaign.episode_count {
-            for node in self.cluster.list_members() {
+            for node in self.cluster.list_nodes() {
                 if self.rng.u8(..4) == 0 || episode_index == 0 {
                     self.cluster.nodes[node].snapshot_disk()?;
                 }
             }
             self.sleep_randomly(200..2500);
             match self.rng.u8(..10) {
-                0..6 if is_membership && episode_index == 0 => self.isolate_old_founders()?,
-                4.. if is_membership => self.replace_node()?,
+                0..6 if is_membership && episode_index == 0 => self.isolate_old_members()?,
+                4.. if is_membership => self.replace_nodes()?,
+                3.. if self.get_scenario() == Scenario::Backups => self.back_up_and_restore()?,
                 0 | 1 => self.kill_all_nodes()?,
                 3..6 if self.get_scenario() == Scenario::Checkpoints => self.kill_all_nodes()?,
                 2 => self.remove_quorum()?,
@@ -101,8 +102,9 @@ impl FaultInjector<'_, '_> {
     /// It stays paused until the first fault has been injected.
     fn get_status_of_paused_run(&mut self, status: &Status) -> Result<Status> {
         let followers =
-            (self.cluster.list_members().into_iter()).filter(|&node| !status.is_leader(node));
-        self.held_node = followers.max_by_key(|&node| status.get_owned_state_count(node));
+            (self.cluster.list_nodes().into_iter()).filter(|&node| !status.is_leader(node));
+        self.held_node = followers
+            .max_by_key(|&node| status.get_owned_state_count(&self.cluster.nodes[node].address));
         (self.cluster).signal_nodes(self.held_node.as_slice(), Signal::STOP)?;
         thread::sleep(POLL_INTERVAL);
         self.cluster.get_status()
@@ -160,7 +162,7 @@ impl FaultInjector<'_, '_> {
     fn kill_all_nodes(&mut self) -> Result<()> {
         let status = self.wait_for_progress()?;
         let victims = self.select_victims(&status);
-        let nodes = self.cluster.list_members();
+        let nodes = self.cluster.list_nodes();
         self.wait_for_result();
         self.cluster.kill_nodes(&nodes)?;
         self.record_fault("KillAll", &nodes, &status)?;

@@ -85,12 +85,14 @@ impl<'a, 'b> FaultInjector<'a, 'b> {
 
     /// Selects random nodes, the coordinators, or the owners of the most states; often the leader too.
     pub fn select_victims(&mut self, status: &Status) -> Vec<usize> {
-        let mut nodes = self.cluster.list_members();
+        let mut nodes = self.cluster.list_nodes();
         self.rng.shuffle(&mut nodes);
         match self.rng.u8(..4) {
             0 => {}
             1 => nodes.sort_by_key(|&node| self.cluster.nodes[node].role),
-            _ => nodes.sort_by_key(|&node| Reverse(status.get_owned_state_count(node))),
+            _ => nodes.sort_by_key(|&node| {
+                Reverse(status.get_owned_state_count(&self.cluster.nodes[node].address))
+            }),
         }
         if self.rng.bool() {
             nodes.sort_by_key(|&node| !status.is_leader(node));
@@ -98,12 +100,12 @@ impl<'a, 'b> FaultInjector<'a, 'b> {
         self.take_third(nodes)
     }
 
-    /// Returns the first of `nodes`: a third of the members, and at most a third of the voters.
+    /// Returns the first of `nodes`: a third of the nodes, and at most a third of the voters.
     pub fn take_third(&self, mut nodes: Vec<usize>) -> Vec<usize> {
         let voters = self.cluster.list_voters();
         let mut voter_budget = 0..voters.len() / 3;
         nodes.retain(|node| !voters.contains(node) || voter_budget.next().is_some());
-        nodes.truncate(self.cluster.list_members().len() / 3);
+        nodes.truncate(self.cluster.list_nodes().len() / 3);
         nodes
     }
 

@@ -50,6 +50,11 @@ pub enum Event {
     DiskFull {
         node: usize,
     },
+    /// A backup has `run_count` runs. Clients knew `known_run_count` before it began, and delete none.
+    Backup {
+        known_run_count: usize,
+        run_count: usize,
+    },
     FaultsRemoved,
     /// Half of the voters or more were stopped for the whole interval of the entry.
     NoQuorum,
@@ -58,7 +63,7 @@ pub enum Event {
         node: usize,
         status: String,
     },
-    /// With no active fault, `cluster status` did not show the expected members and voters in time.
+    /// With no active fault, `cluster status` did not show the expected members and token workers in time.
     RecoveryTimedOut {
         last_status: Value,
     },

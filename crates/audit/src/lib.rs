@@ -4,6 +4,7 @@
 //! separate checker compares that history with fault-free results. This crate depends on no other
 //! crate of the workspace: it knows only the binary and its documentation.
 
+mod backups;
 pub mod campaign;
 pub mod check;
 pub mod client;

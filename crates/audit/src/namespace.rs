@@ -50,6 +50,7 @@ impl Namespace {
         let arguments: Vec<_> = arguments.split(' ').collect();
         self.wrap_program(&Program::new(program))
             .run_checked(&arguments)
+            .map(drop)
     }
 }
 

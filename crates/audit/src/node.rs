@@ -13,11 +13,15 @@ use crate::disk::Disk;
 pub enum Role {
     Coordinator,
     Worker,
+    TokenWorker,
 }
 
 pub struct NodeProcess {
     pub role: Role,
+    /// Where the other nodes reach it.
+    pub address: String,
     pub disk: Disk,
+    /// Only a token worker can leave for good.
     pub is_removed: bool,
     command: Command,
     process: Option<Child>,
@@ -25,12 +29,19 @@ pub struct NodeProcess {
 
 impl NodeProcess {
     /// Prepares a node that is not running. It appends its standard error to `log_path`.
-    pub fn new(role: Role, disk: Disk, mut command: Command, log_path: PathBuf) -> Result<Self> {
+    pub fn new(
+        role: Role,
+        address: String,
+        disk: Disk,
+        mut command: Command,
+        log_path: PathBuf,
+    ) -> Result<Self> {
         command
             .stdin(Stdio::null())
             .stderr(File::options().create(true).append(true).open(log_path)?);
         Ok(Self {
             role,
+            address,
             disk,
             is_removed: false,
             command,

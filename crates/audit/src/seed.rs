@@ -20,23 +20,28 @@ pub fn record_seed(campaign: &Campaign, seed: u64, directory: &Path) -> Result<P
     let history_path = directory.join("history.jsonl");
     let recorder = Recorder::create(&history_path)?;
     let mut rng = Rng::with_seed(seed);
-    let worker_counts = match campaign.scenario {
-        // Few founders, so that most of them fit into a third of the grown cluster.
-        Scenario::Membership => 2..=3,
-        _ => 3..=6,
-    };
-    let topology = Topology::generate(&mut rng, worker_counts);
+    let topology = Topology::generate(&mut rng);
     let mut cluster = Cluster::start(campaign, topology, directory, &recorder)?;
     if cluster.wait_until_recovered()? {
         let (binary, option) = (
             cluster.client_binary.clone(),
             cluster.cluster_option.clone(),
         );
-        let session = Session::new(&binary, &option, &campaign.workloads, &recorder);
+        let mut session = Session::new(&binary, &option, &campaign.workloads, &recorder);
+        session.may_delete = campaign.scenario != Scenario::Backups;
         let client_seed = rng.u64(..);
         let mut injector = FaultInjector::new(&mut cluster, &session, rng);
         session.record_history(client_seed, || injector.run_episodes())?;
         cluster.record_exits()?;
+        if campaign.scenario == Scenario::Backups {
+            let backup = cluster.write_backup(&session, &["--seal"])?;
+            drop(cluster);
+            let directory = directory.join("successor");
+            fs::create_dir(&directory)?;
+            let successor = Cluster::start(campaign, topology, &directory, &recorder)?;
+            successor.restore_files(&[backup])?;
+            session.read_moved_runs(&successor.client_binary, &successor.cluster_option)?;
+        }
     }
     Ok(history_path)
 }

@@ -44,31 +44,32 @@ impl Status {
         parse_duration(&self.get_live_run()?["elapsed"])
     }
 
-    pub fn get_owned_state_count(&self, node: usize) -> Option<u64> {
-        find_row(&self.0["live"]["workers"], "node", node)?["metrics"]["owned_state_count"].as_u64()
+    pub fn get_owned_state_count(&self, address: &str) -> Option<u64> {
+        self.find_worker(address)?["metrics"]["owned_state_count"].as_u64()
     }
 
-    pub fn get_member(&self, node: usize) -> Option<&Value> {
-        find_row(&self.0["members"], "node_id", node)
+    pub fn find_worker(&self, address: &str) -> Option<&Value> {
+        let mut workers = self.0["live"]["workers"].as_array()?.iter();
+        workers.find(|worker| worker["address"] == address)
     }
 
     /// Returns whether `node` is a caught-up voter that the leader heard within `max_silence`.
     pub fn is_recovered(&self, node: usize, max_silence: Duration) -> bool {
-        self.get_member(node).is_some_and(|member| {
-            ["is_up", "is_caught_up", "is_voter"]
-                .iter()
-                .all(|&field| member[field] == true)
-                && parse_duration(&member["silence"]).is_some_and(|silence| silence < max_silence)
-        })
+        let mut members = self.0["members"].as_array().into_iter().flatten();
+        members
+            .find(|member| member["node_id"] == node)
+            .is_some_and(|member| {
+                ["is_up", "is_caught_up", "is_voter"]
+                    .iter()
+                    .all(|&field| member[field] == true)
+                    && parse_duration(&member["silence"])
+                        .is_some_and(|silence| silence < max_silence)
+            })
     }
 
     fn get_live_run(&self) -> Option<&Value> {
         Some(&self.0["live"]["run"]).filter(|run| run["is_active"] == true)
     }
-}
-
-fn find_row<'a>(rows: &'a Value, field: &str, node: usize) -> Option<&'a Value> {
-    rows.as_array()?.iter().find(|row| row[field] == node)
 }
 
 fn parse_duration(value: &Value) -> Option<Duration> {

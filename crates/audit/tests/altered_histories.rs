@@ -409,3 +409,16 @@ fn rejects_unexpected_exit() {
         });
     }
 }
+
+#[test]
+fn rejects_backup_without_every_known_run() {
+    for (run_count, expected) in [(2, &[][..]), (1, &[Promise::Durability])] {
+        let known_run_count = 2;
+        let event = Event::Backup {
+            known_run_count,
+            run_count,
+        };
+        let promises = list_violated_promises(|history| history.push(build_entry(40, 41, event)));
+        assert_eq!(promises, expected);
+    }
+}

@@ -65,6 +65,12 @@ fn promises_hold_under_membership_changes() {
 }
 
 #[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn promises_hold_under_backups_and_restores() {
+    run_campaign(Scenario::Backups, 0..2, true);
+}
+
+#[test]
 #[ignore = "needs root"]
 fn promises_hold_under_full_disks() {
     run_campaign(Scenario::FullDisk, 0..1, false);

@@ -226,6 +226,14 @@ fn check_events(
                 let message = format!("no run reached {target:?}; the workloads are too short");
                 report.add_violation(Promise::FaultCoverage, line, message);
             }
+            Event::Backup {
+                known_run_count,
+                run_count,
+            } if run_count < known_run_count => {
+                let message = format!("the backup has {run_count} of {known_run_count} runs");
+                report.add_violation(Promise::Durability, line, message);
+            }
+            Event::Backup { .. } => report.add_count("backups", 1),
             Event::NoQuorum => log::check_quorum(entry, submissions, report),
             Event::Fault {
                 kind, search_phase, ..

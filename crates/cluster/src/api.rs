@@ -13,6 +13,7 @@ use crate::log::{
     Leader, LogState, RestoreAction, RestoredRun, Run, RunHandle, RunIdSet, RunPhase, RunSummary,
     Selection, Submission, UsedIds,
 };
+use crate::net::TokenId;
 
 /// The limit on a submission, and so on a model, in MiB.
 pub const MAX_REQUEST_MIB: usize = 16;
@@ -62,6 +63,7 @@ pub(crate) enum Request {
         /// From the last [`Response::DeletedCount`], or `None` for a dry run.
         deleted_count: Option<u64>,
     },
+    RevokeToken(TokenId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -89,6 +91,7 @@ pub(crate) enum Response {
     /// The number of runs that the log has ever deleted.
     DeletedCount(u64),
     Restored(Vec<RestoreReport>),
+    TokenRevoked,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -186,6 +186,7 @@ async fn start_services(
     .map_err(mark_log_failure)?;
     tracing::info!(node_id, role = %node.role, address = node.address, build = options.build_id, "started");
 
+    let revocations = network.revocations.clone();
     let context = WorkerContext {
         node_id,
         address: node.address,
@@ -205,7 +206,7 @@ async fn start_services(
         worker: WorkerHandle::start(context, tasks),
         server: Server {
             member: member.clone(),
-            scheduler: Scheduler::start(member.clone(), tasks),
+            scheduler: Scheduler::start(member.clone(), revocations, tasks),
         },
     };
     tasks.spawn(accept_connections(listener, Arc::new(services)));

@@ -108,6 +108,10 @@ impl Server {
             Request::ListRuns { max_count } => self.list_runs(max_count).await,
             Request::Ping(padding) => Ok(Response::Pong(padding)),
             Request::ReadBackupPage(known_ids) => self.read_backup_page(known_ids).await,
+            Request::RevokeToken(id) => {
+                (self.member.propose_command(Command::RevokeToken(id))).await?;
+                Ok(Response::TokenRevoked)
+            }
             Request::Seal => self.seal_log().await,
             Request::ReserveIds(ids) => self.reserve_ids(ids).await,
             Request::RestoreRuns {

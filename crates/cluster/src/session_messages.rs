@@ -1,5 +1,6 @@
 //! The messages of the scheduler service, around those of the protocol.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use fleetcheck_protocol::Epoch;
@@ -31,11 +32,14 @@ pub struct SessionAccepted {
 #[derive(Serialize, Deserialize)]
 pub enum SessionMessage {
     Scheduler(LeaderMessage),
-    /// Follows the `Hello`, and every change. It tells a token worker what a member reads in its log.
+    /// Follows the `Hello`, and every change. It tells a token worker what a member reads in its log
+    /// and its cluster file.
     LogStatus(LogStatus),
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct LogStatus {
     pub has_quorum: bool,
+    /// The leader's [`RevocationList`](crate::net::RevocationList).
+    pub revoked_credentials: BTreeSet<String>,
 }

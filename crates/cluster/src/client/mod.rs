@@ -15,7 +15,7 @@ use self::session::Session;
 use crate::api::{ClusterStatus, MAX_REQUEST_MIB, Request, Response, RunStatus};
 use crate::config::ClusterConfig;
 use crate::log::{RunHandle, RunSummary, Selection, Submission};
-use crate::net::Principal;
+use crate::net::{Principal, TokenId};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_REQUEST_TIME: Duration = Duration::from_millis(800);
@@ -161,6 +161,13 @@ impl Client {
         self.call(Request::GetStatus, |response| match response {
             Response::Status(status) => Some(*status),
             _ => None,
+        })
+    }
+
+    /// Makes every member and worker refuse the token `id`, for good.
+    pub fn revoke_token(&mut self, id: TokenId) -> Result<(), ClientError> {
+        self.call(Request::RevokeToken(id), |response| {
+            matches!(response, Response::TokenRevoked).then_some(())
         })
     }
 

@@ -1,6 +1,6 @@
 //! The commands of the log and the state that they produce.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use fleetcheck_engine::{LedgerEntry, LedgerUpdate};
@@ -13,6 +13,7 @@ use super::{
     Deletions, Ending, ExportedRun, IdTable, Outcome, RestoredRun, Run, RunHandle, RunOrigins,
     Submission, UsedIds,
 };
+use crate::net::TokenId;
 use crate::{NodeId, RunId};
 
 /// The limit on runs that are queued or running.
@@ -66,9 +67,14 @@ pub enum Command {
     /// Every run must have ended.
     DeleteRuns(RunIdSet),
     /// Sets [`Run::announcement`], unless the run has one.
-    AnnounceViolation { run: RunId, result: Arc<str> },
+    AnnounceViolation {
+        run: RunId,
+        result: Arc<str>,
+    },
     /// Discards what builds other than `build_id` computed for the runs that have not ended.
-    ResetRuns { build_id: String },
+    ResetRuns {
+        build_id: String,
+    },
     /// Adds a run of a diverged log under the next id, unless this log has or had that run.
     ImportRun(Arc<ExportedRun>),
     /// Applies the deletions of a diverged log to the runs that are imported, now or later.
@@ -87,6 +93,7 @@ pub enum Command {
     },
     /// Makes the log reject every later change of its runs.
     Seal,
+    RevokeToken(TokenId),
 }
 
 fn get_version_1_queue_length() -> usize {
@@ -157,6 +164,8 @@ pub struct LogState {
     pub ids: Arc<IdTable>,
     #[serde(default)]
     pub is_sealed: bool,
+    #[serde(default)]
+    pub revoked_tokens: Arc<BTreeSet<TokenId>>,
 }
 
 impl LogState {
@@ -229,6 +238,10 @@ impl LogState {
             }
             Command::ReserveIds { .. } | Command::RestoreRun { .. } => {
                 unreachable!("the store applies the commands of a restore")
+            }
+            Command::RevokeToken(id) => {
+                Arc::make_mut(&mut self.revoked_tokens).insert(id);
+                (self.last_run_id, None)
             }
             Command::Seal => {
                 self.is_sealed = true;

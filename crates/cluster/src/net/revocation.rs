@@ -68,6 +68,10 @@ impl RevocationList {
         });
     }
 
+    pub(crate) fn list_ids(&self) -> BTreeSet<String> {
+        self.0.borrow().clone()
+    }
+
     pub(super) fn contains(&self, peer: &PeerCertificate) -> bool {
         peer.is_any_of(&self.0.borrow())
     }

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use rustls::crypto::CryptoProvider;
@@ -10,7 +11,8 @@ use rustls::pki_types::ServerName;
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ServerConfig};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio::sync::Semaphore;
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector, server};
 
 use super::credentials::{Credential, Principal};
 use super::handshake::{ClusterIdentity, Hello, Refusal};
@@ -23,6 +25,12 @@ const SERVICES: [Service; 4] = [
     Service::Exchange,
     Service::Scheduler,
 ];
+
+/// Thousands of workers connect at once to a new leader. Their handshakes take turns, so that the
+/// messages of the log wait behind only this many. See `journal/design/token-workers.md`.
+const MAX_WORKER_HANDSHAKE_COUNT: usize = 8;
+/// A handshake whose peer is slow gives up its turn after this time.
+const HANDSHAKE_TURN: Duration = Duration::from_millis(20);
 
 /// Returns the ALPN name of `service`. Its number changes with the messages of clients, which may
 /// be of any build.
@@ -70,7 +78,7 @@ impl Network {
     }
 
     /// As [`Self::connect`], to a process with the credential of `server`.
-    pub(crate) async fn connect_to(
+    pub async fn connect_to(
         &self,
         server: Principal,
         address: &str,
@@ -125,7 +133,8 @@ fn is_protocol_mismatch(error: &io::Error) -> bool {
 
 /// Authenticates incoming connections.
 pub struct Acceptor {
-    acceptor: TlsAcceptor,
+    config: Arc<ServerConfig>,
+    worker_handshakes: Semaphore,
     network: Network,
 }
 
@@ -146,9 +155,27 @@ impl Acceptor {
         config.alpn_protocols = SERVICES.map(get_protocol_name).into();
         config.send_tls13_tickets = 0;
         Ok(Self {
-            acceptor: TlsAcceptor::from(Arc::new(config)),
+            config: Arc::new(config),
+            worker_handshakes: Semaphore::new(MAX_WORKER_HANDSHAKE_COUNT),
             network,
         })
+    }
+
+    async fn accept_tls(&self, socket: TcpStream) -> io::Result<server::TlsStream<TcpStream>> {
+        let start = LazyConfigAcceptor::new(Default::default(), socket).await?;
+        let name = get_protocol_name(Service::Scheduler);
+        let is_worker = (start.client_hello().alpn()).is_some_and(|mut it| it.any(|it| it == name));
+        if !is_worker {
+            return start.into_stream(self.config.clone()).await;
+        }
+        let turn = self.worker_handshakes.acquire().await;
+        let mut handshake = start.into_stream(self.config.clone());
+        let result = tokio::time::timeout(HANDSHAKE_TURN, &mut handshake).await;
+        drop(turn);
+        match result {
+            Ok(result) => result,
+            Err(_) => handshake.await,
+        }
     }
 
     /// Completes the handshake on `socket`. The caller sets the timeout.
@@ -158,7 +185,7 @@ impl Acceptor {
     ) -> io::Result<(Service, Stream, PeerKind)> {
         socket.set_nodelay(true)?;
         let peer = socket.peer_addr()?.ip().to_string();
-        let stream = self.acceptor.accept(socket).await?;
+        let stream = self.accept_tls(socket).await?;
         let session = stream.get_ref().1;
         let certificate = PeerCertificate::from_session(session)?;
         let peer_kind = certificate.kind;

@@ -17,7 +17,9 @@ use tokio::time::timeout;
 use super::records::{RecordCache, create_command};
 use super::roles::list_nodes_by_role;
 use crate::log::{Command, Leader, Outcome, ProposeError};
-use crate::net::{FrameReader, FrameWriter, MessageSender, PeerKind, create_message_queue};
+use crate::net::{
+    FrameReader, FrameWriter, MessageSender, PeerKind, RevocationList, create_message_queue,
+};
 use crate::raft::LogMember;
 use crate::session_messages::{LogStatus, SessionAccepted, SessionMessage, TOKEN_WORKER_IDS};
 use crate::{NodeId, RunId};
@@ -55,7 +57,9 @@ struct Session {
 }
 
 impl State {
-    fn publish_log_status(&mut self, status: LogStatus) {
+    fn publish_log_status(&mut self, update: impl FnOnce(&mut LogStatus)) {
+        let mut status = self.log_status.clone();
+        update(&mut status);
         if self.log_status != status {
             for session in self.sessions.values() {
                 (session.sender).send_message(SessionMessage::LogStatus(status.clone()));
@@ -114,23 +118,23 @@ impl LeaderScheduler {
 
     /// Returns once a leader of another term is known. A term outlasts a loss of its quorum,
     /// because a second state machine in the same term would repeat epoch numbers.
-    pub async fn run_term(&self, leader: &Leader) {
+    pub async fn run_term(&self, leader: &Leader, revocations: &RevocationList) {
         self.state.lock().machine.set_leader_node(leader.node_id);
         let (mut leaders, mut log_states) = (self.log.watch_leader(), self.log.watch_state());
         leaders.mark_changed();
         log_states.mark_changed();
         let mut ticks = tokio::time::interval(protocol::Scheduler::TICK_INTERVAL);
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let (workers, _) = list_nodes_by_role(&self.log);
         let mut node_updates = tokio::time::interval(NODE_UPDATE_INTERVAL);
         node_updates.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 _ = node_updates.tick() => {
-                    let (workers, coordinators) = list_nodes_by_role(&self.log);
                     let mut state = self.state.lock();
                     let connected = state.sessions.keys().filter(|node| workers.contains(node));
                     self.log.set_connected_workers(connected.copied().collect());
-                    state.machine.set_nodes(workers, coordinators);
+                    state.publish_log_status(|it| it.revoked_credentials = revocations.list_ids());
                 }
                 _ = ticks.tick() => self.handle_input(|state, now| state.machine.handle_tick(now)),
                 Ok(()) = log_states.changed() => {
@@ -146,7 +150,7 @@ impl LeaderScheduler {
                     let has_quorum = current.is_some();
                     self.handle_input(|state, now| {
                         state.machine.set_quorum(now, has_quorum);
-                        state.publish_log_status(LogStatus { has_quorum });
+                        state.publish_log_status(|it| it.has_quorum = has_quorum);
                     });
                 }
             }

@@ -19,13 +19,13 @@ use self::leader_scheduler::{HELLO_TIMEOUT, LeaderScheduler};
 pub(crate) use self::roles::can_lose_every_worker;
 use crate::RunId;
 use crate::log::Command;
-use crate::net::{PeerKind, Stream, split_into_frames};
+use crate::net::{PeerKind, Principal, RevocationList, Stream, split_into_frames};
 use crate::raft::LogMember;
 use crate::session_messages::SessionRequest;
 use crate::wire::MAX_FRAME_BYTES;
 
 /// How long a worker that asks for the leader waits for a new one.
-const LOCATE_WAIT: Duration = Duration::from_secs(2);
+const LOCATE_WAIT: Duration = Duration::from_secs(10);
 const RESET_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// A handle of the node's scheduler. It is inactive unless the node is the leader.
@@ -36,9 +36,14 @@ pub struct Scheduler {
 
 impl Scheduler {
     /// Starts the scheduler in `tasks`.
-    pub fn start(log: Arc<LogMember>, tasks: &mut JoinSet<()>) -> Self {
+    pub fn start(
+        log: Arc<LogMember>,
+        revocations: RevocationList,
+        tasks: &mut JoinSet<()>,
+    ) -> Self {
         let (publisher, terms) = watch::channel(None);
-        tasks.spawn(lead_terms(log.clone(), publisher));
+        tasks.spawn(apply_token_revocations(log.clone(), revocations.clone()));
+        tasks.spawn(lead_terms(log.clone(), revocations, publisher));
         Self { log, terms }
     }
 
@@ -84,7 +89,24 @@ impl Scheduler {
     }
 }
 
-async fn lead_terms(log: Arc<LogMember>, publisher: watch::Sender<Option<Arc<LeaderScheduler>>>) {
+/// Every member refuses the tokens that its log has revoked, whether it leads or not.
+async fn apply_token_revocations(log: Arc<LogMember>, revocations: RevocationList) {
+    let (mut states, mut applied) = (log.watch_state(), Arc::default());
+    while let Ok(tokens) = (states
+        .wait_for(|state| state.revoked_tokens != applied)
+        .await)
+        .map(|state| state.revoked_tokens.clone())
+    {
+        revocations.revoke(tokens.iter().map(|&id| Principal::Token(id).format_name()));
+        applied = tokens;
+    }
+}
+
+async fn lead_terms(
+    log: Arc<LogMember>,
+    revocations: RevocationList,
+    publisher: watch::Sender<Option<Arc<LeaderScheduler>>>,
+) {
     let mut leaders = log.watch_leader();
     let is_local = |leader: &_| log.is_self(leader);
     while let Ok(Some(leader)) = (leaders.wait_for(is_local).await).map(|leader| leader.clone()) {
@@ -102,7 +124,7 @@ async fn lead_terms(log: Arc<LogMember>, publisher: watch::Sender<Option<Arc<Lea
         let term = Arc::new(LeaderScheduler::new(log.clone(), leader.term, proposals));
         publisher.send_replace(Some(term.clone()));
         tokio::select! {
-            () = term.run_term(&leader) => {}
+            () = term.run_term(&leader, &revocations) => {}
             () = term.commit_proposals(receiver) => {}
         }
         publisher.send_replace(None);

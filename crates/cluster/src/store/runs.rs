@@ -211,7 +211,9 @@ impl Store {
                     None => state.apply_command(command),
                 }
             }
-            Command::Seal | Command::ResetRuns { .. } => state.apply_command(command),
+            Command::Seal | Command::ResetRuns { .. } | Command::RevokeToken(_) => {
+                state.apply_command(command)
+            }
             _ if state.is_sealed => Err(Rejection::Sealed),
             Command::ReserveIds { ids, time_ms } => {
                 self.reserve_ids(state, ids, *time_ms)?;

@@ -14,11 +14,12 @@ use crate::log::Leader;
 use crate::net::{Network, Service, split_into_frames};
 use crate::session_messages::{LogStatus, SessionRequest};
 
-/// The time from one probe to the next, unless the first is answered or fails sooner. Thousands of
+/// The time from one probe to the next, unless the first fails sooner. It doubles, because thousands of
 /// workers may search at once, and each probe costs a member a TLS handshake.
-const PROBE_INTERVAL: Duration = Duration::from_millis(1500);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(1500);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(15);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_ANSWER_BYTES: usize = 1 << 10;
 
@@ -65,12 +66,14 @@ impl LeaderLocator {
         let (mut probes, mut in_flight) = (FuturesUnordered::new(), HashSet::new());
         // One refusal proves little: that member may be upgraded first, or another cluster may have its address.
         let mut refusals = BTreeMap::new();
-        let (mut probe_at, mut warn_at) = (Instant::now(), Instant::now() + 2 * PROBE_INTERVAL);
+        let (mut probe_at, mut warn_at) = (Instant::now(), Instant::now() + 2 * MIN_PROBE_INTERVAL);
+        let mut interval = MIN_PROBE_INTERVAL;
         loop {
             let (address, result) = tokio::select! {
                 Some(answer) = probes.next() => answer,
                 () = sleep_until(probe_at) => {
-                    probe_at = Instant::now() + PROBE_INTERVAL;
+                    probe_at = Instant::now() + interval;
+                    interval = (2 * interval).min(MAX_PROBE_INTERVAL);
                     if let Some(address) = addresses.next().filter(|&it| in_flight.insert(it)) {
                         probes.push(async move { (address, self.probe_member(address).await) });
                     }
@@ -88,6 +91,7 @@ impl LeaderLocator {
                 }
                 Ok(None) => "it knows no leader".to_owned(),
                 Err(error) => {
+                    interval = MIN_PROBE_INTERVAL;
                     probe_at = probe_at.min(Instant::now() + RETRY_DELAY);
                     refusals.extend(describe_refusal(&error).map(|cause| (address, cause)));
                     error.to_string()

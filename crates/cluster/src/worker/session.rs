@@ -100,7 +100,10 @@ async fn run_session(
         SessionMessage::Scheduler(message) => {
             driver.handle_input(|state, now| state.machine.handle_leader_message(now, message))
         }
-        SessionMessage::LogStatus(status) => _ = driver.log_status.send_replace(Some(status)),
+        SessionMessage::LogStatus(status) => {
+            (driver.context.network.revocations).revoke(status.revoked_credentials.clone());
+            driver.log_status.send_replace(Some(status));
+        }
     };
     let connection = ready(Ok((reader, writer)));
     let handle_progress = || handle_message(SessionMessage::Scheduler(LeaderMessage::Keepalive));

@@ -13,7 +13,7 @@ use signal_hook::iterator::Signals;
 use super::backup::{BackupArguments, RestoreArguments, run_backup, run_restore};
 use super::cluster_arguments::{ClientArguments, ClusterFileArgument};
 use super::cluster_shape::{ShapeArguments, create_cluster, load_or_create_cluster};
-use super::token::{TokenArguments, issue_token};
+use super::token::{RevokeTokenArguments, TokenArguments, issue_token, revoke_token};
 use crate::arguments::{NodeResourceArguments, get_default_data_directory, load_config};
 use crate::console::{print_stderr, print_stdout, print_value};
 use crate::dashboard::{DashboardArguments, start_dashboard};
@@ -39,6 +39,8 @@ pub enum ClusterCommand {
     Restore(RestoreArguments),
     /// Write a token, with which any number of workers can join from any address
     Token(TokenArguments),
+    /// Disconnect the workers of a token, and refuse it for good
+    RevokeToken(RevokeTokenArguments),
     /// Issue a new credential for a node or for the clients
     Credential(CredentialArguments),
 }
@@ -114,6 +116,7 @@ pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
         }
         ClusterCommand::Up(arguments) => run_all_nodes(arguments)?,
         ClusterCommand::Token(arguments) => issue_token(arguments)?,
+        ClusterCommand::RevokeToken(arguments) => revoke_token(arguments)?,
         ClusterCommand::Status(arguments) => {
             let mut status = arguments.client.create_client()?.get_status()?;
             status.live.remove_ledger_tails();

@@ -7,10 +7,10 @@ use std::process::Command;
 use crate::local_cluster::{CLUSTER, TestCluster};
 use crate::support::{COUNTER, ChildGuard, Sandbox, assert_contains, wait_until};
 
-const OTHER_BUILD_ID: &str = "0123456789abcdef";
+pub const OTHER_BUILD_ID: &str = "0123456789abcdef";
 
 /// Copies the binary to `other-build`, with another build id.
-fn create_other_build(sandbox: &Sandbox) {
+pub fn create_other_build(sandbox: &Sandbox) {
     let mut bytes = std::fs::read(env!("CARGO_BIN_EXE_fleetcheck")).unwrap();
     let own_id = env!("FLEETCHECK_BUILD_ID");
     for offset in Vec::from_iter(memchr::memmem::find_iter(&bytes, own_id)) {

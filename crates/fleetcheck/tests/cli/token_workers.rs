@@ -3,11 +3,16 @@
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
+use fleetcheck_cluster::net::{Principal, Service};
+use fleetcheck_cluster::token::Token;
 use fleetcheck_protocol::status::WorkerStatus;
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::builds::{OTHER_BUILD_ID, create_other_build};
 use crate::local_cluster::{CLUSTER, TestCluster, assert_same_result, list_worker_states};
-use crate::support::{COUNTER, ChildGuard, OUTBOX, Sandbox, TINY, assert_contains, wait_until};
+use crate::support::{
+    COUNTER, ChildGuard, OUTBOX, Output, Sandbox, TINY, assert_contains, wait_until,
+};
 
 const FLAT: &str = "--skip-liveness --search levels --space flat";
 
@@ -194,4 +199,88 @@ fn a_worker_with_the_token_of_another_cluster_exits() {
     sandbox.run_command("cluster token worker.token --cluster other", 0);
     let output = sandbox.run_command(&format_command("worker", "127.0.0.1:0"), 2);
     assert_contains(&output.stderr, "belongs to another cluster");
+}
+
+#[test]
+fn a_worker_of_another_build_or_cluster_id_exits() {
+    let sandbox = Sandbox::new(COUNTER);
+    create_other_build(&sandbox);
+    let _cluster = start_cluster(&sandbox);
+    let arguments = format_command("worker", "127.0.0.1:0");
+    let mut command = Command::new(sandbox.get_path("other-build"));
+    command
+        .args(arguments.split(' '))
+        .current_dir(sandbox.get_path(""));
+    let output = Output::from(command.output().unwrap());
+    assert_eq!(output.exit_code, 2);
+    assert_contains(&output.stderr, OTHER_BUILD_ID);
+    assert_contains(&output.stderr, env!("FLEETCHECK_BUILD_ID"));
+
+    let id = Token::load(&sandbox.get_path("worker.token"))
+        .unwrap()
+        .cluster_id;
+    let text = sandbox.read_file("worker.token");
+    sandbox.write_file("worker.token", text.replace(&id, "0000000000000000"));
+    assert_contains(&sandbox.run_command(&arguments, 2).stderr, &id);
+}
+
+#[test]
+fn a_token_opens_neither_the_client_service_nor_the_log() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = start_cluster(&sandbox);
+    let token = Token::load(&sandbox.get_path("worker.token")).unwrap();
+    let (network, _) = token.create_endpoints(env!("FLEETCHECK_BUILD_ID")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for service in [
+        Service::Client,
+        Service::Log,
+        Service::Scheduler,
+        Service::Exchange,
+    ] {
+        let result = runtime.block_on(network.connect(cluster.get_address(0), service));
+        let is_expected = matches!(service, Service::Scheduler | Service::Exchange);
+        assert_eq!(result.is_ok(), is_expected, "{service:?}");
+    }
+}
+
+#[test]
+fn a_revoked_token_is_dropped_from_its_run_and_stays_refused_after_a_restart() {
+    let (sandbox, options) = (Sandbox::new(OUTBOX), format!("{TINY} {FLAT}"));
+    let expected = sandbox.check_model(&options, 0);
+    let mut cluster = start_cluster(&sandbox);
+    let _kept_worker = start_worker(&sandbox, "kept", "127.0.0.1:0");
+    let kept_address = wait_for_workers(&cluster, 1).remove(0).address;
+    std::fs::remove_file(sandbox.get_path("worker.token")).unwrap();
+    sandbox.run_command(&format!("cluster token worker.token {CLUSTER}"), 0);
+    let mut revoked_worker = start_worker(&sandbox, "revoked", "127.0.0.1:0");
+    wait_for_workers(&cluster, 2);
+    sandbox.set_breakpoint("flat/exploring", 10);
+    let run = cluster.submit_run(&options);
+    cluster.wait_for_hits(2);
+
+    let token = Token::load(&sandbox.get_path("worker.token")).unwrap();
+    for argument in ["worker.token", &token.id.to_string()] {
+        sandbox.run_command(&format!("cluster revoke-token {argument} {CLUSTER}"), 0);
+    }
+    assert_eq!(revoked_worker.0.wait().unwrap().code(), Some(2));
+    assert_contains(&sandbox.read_file("revoked.log"), "revoked");
+    sandbox.remove_breakpoint();
+    let result = cluster.wait_for_result(run, 0);
+    assert_same_result(&result, &expected);
+    assert_eq!(list_worker_states(&result).len(), 1);
+
+    // The other worker has learned the revocation from the leader.
+    let (network, _) = token.create_endpoints(env!("FLEETCHECK_BUILD_ID")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    wait_until(|| {
+        let connection =
+            network.connect_to(Principal::TokenWorker, &kept_address, Service::Exchange);
+        (runtime.block_on(connection)).is_err_and(|error| error.to_string().contains("revoked"))
+    });
+
+    (0..3).for_each(|node| cluster.kill_node(node));
+    (0..3).for_each(|node| cluster.restart_node(node));
+    wait_for_workers(&cluster, 1);
+    let output = sandbox.run_command(&format_command("revoked", "127.0.0.1:0"), 2);
+    assert_contains(&output.stderr, "revoked");
 }

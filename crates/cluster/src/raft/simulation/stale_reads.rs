@@ -36,7 +36,7 @@ async fn wait_for_delayed_end(leader: Arc<LogMember>, faults: &RefCell<Observati
 
     let mut tasks = tokio::task::JoinSet::new();
     let server = Server {
-        scheduler: Scheduler::start(leader.clone(), &mut tasks),
+        scheduler: Scheduler::start(leader.clone(), Default::default(), &mut tasks),
         member: leader,
     };
     let (client, connection) = tokio::io::duplex(1024);

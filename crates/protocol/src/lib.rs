@@ -6,6 +6,7 @@
 //! socket or starts a thread: a driver passes in the time and the inputs, and executes the outputs.
 
 mod grid;
+mod ids;
 mod ledger;
 pub mod message;
 mod options;
@@ -15,16 +16,9 @@ mod timeouts;
 mod worker;
 
 pub use grid::Grid;
+pub use ids::{Epoch, NodeId, RunId};
 pub use ledger::extend_ledger;
 pub use options::ClusterOptions;
 pub use scheduler::{LogProposal, RunRecord, Scheduler, SchedulerOutput};
 pub use timeouts::{StallFreeClock, Timeouts};
 pub use worker::{Backend, BatchRefusal, Search, Task, TaskResult, WorkerMachine, WorkerOutput};
-
-/// The index of a node of the cluster file, or the random id of one process of a token worker.
-pub type NodeId = u64;
-/// Identifies a run. Never reused within a cluster.
-pub type RunId = u64;
-/// The leader's term in the high 32 bits and its counter in the low 32 bits, so epochs are unique
-/// and increase across runs and leaders.
-pub type Epoch = u64;

@@ -48,7 +48,7 @@ pub struct Envelope {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Item {
-    Batch(Batch),
+    Batch(RoutedBatch),
     Marker(Marker),
     /// Also says that the sender's own queue of `round` is empty.
     StealRequest {
@@ -61,7 +61,7 @@ pub enum Item {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Batch {
+pub struct RoutedBatch {
     pub round: u64,
     pub destination: u32,
     pub data: ByteBuf,

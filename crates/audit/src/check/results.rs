@@ -22,7 +22,7 @@ const RUN_SPECIFIC_FIELDS: [&str; 9] = [
 ];
 
 /// Fields that do not depend on whether the search or a random walk found the violation.
-const ANNOUNCEMENT_FIELDS: [&str; 5] = [
+const EARLY_VIOLATION_FIELDS: [&str; 5] = [
     "verdict",
     "run_id",
     "model_hash",
@@ -105,7 +105,7 @@ fn check_result(
     let violation = &output["violation"];
     let is_from_walk = violation["is_shortest"] == false && output["simulation"].is_object();
     if is_cancelled && is_from_walk && violation["schedule"].is_string() {
-        fields.retain(|field| ANNOUNCEMENT_FIELDS.contains(field));
+        fields.retain(|field| EARLY_VIOLATION_FIELDS.contains(field));
     }
     if !fields.is_empty() {
         let message = format!("{fields:?} of run {run} differ from the fault-free result");

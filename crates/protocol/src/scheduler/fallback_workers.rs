@@ -7,9 +7,8 @@ use super::context::SchedulerContext;
 use super::epochs::Phase;
 use super::registry::Entry;
 use super::run::{ActiveRun, Runs};
-use super::sessions::close_session;
 use crate::NodeId;
-use crate::status::EvictionCause;
+use crate::message::WorkerId;
 
 /// Workers that start or restart within this time are not replaced.
 const FALLBACK_DELAY: Duration = Duration::from_secs(60);
@@ -41,18 +40,15 @@ pub fn is_fallback_needed(runs: &Runs, context: &SchedulerContext, node: NodeId)
     context.now >= available_at + FALLBACK_DELAY || runs.values().any(has_member)
 }
 
-/// Their next attempt to open a session releases their searches.
-pub fn release_fallback_workers(runs: &mut Runs, context: &mut SchedulerContext) {
+/// Returns the coordinators whose sessions are to close. Their next attempt to open one releases their searches.
+pub fn list_unneeded_fallback_workers(context: &SchedulerContext) -> Vec<WorkerId> {
     let entries =
         (context.coordinators.iter()).filter_map(|node| context.registry.entries.get(node));
     let connected = entries.filter(|entry| entry.is_connected);
-    let fallback_workers = Vec::from_iter(connected.map(|entry| entry.hello.peer.id));
+    let mut workers = Vec::from_iter(connected.map(|entry| entry.hello.peer.id));
     let is_stable = |entry: &Entry| {
         entry.is_eligible(context.now) && context.now >= entry.connected_at + RELEASE_DELAY
     };
-    if !fallback_workers.is_empty() && iterate_workers(context).any(is_stable) {
-        for worker in fallback_workers {
-            close_session(runs, context, worker, EvictionCause::ConnectionClosed);
-        }
-    }
+    workers.retain(|_| iterate_workers(context).any(is_stable));
+    workers
 }

@@ -167,7 +167,7 @@ impl Scheduler {
             }
         }
         if self.context.has_quorum {
-            fallback_workers::release_fallback_workers(&mut self.runs, &mut self.context);
+            sessions::release_fallback_workers(&mut self.runs, &mut self.context);
             for run in self.runs.values_mut() {
                 run.poll_exhaustion(&mut self.context);
                 run.update_max_width(&self.context);

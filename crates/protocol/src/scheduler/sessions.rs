@@ -2,7 +2,7 @@
 
 use super::context::{SchedulerContext, SchedulerOutput};
 use super::epochs::Phase;
-use super::fallback_workers::is_fallback_needed;
+use super::fallback_workers::{is_fallback_needed, list_unneeded_fallback_workers};
 use super::run::{ActiveRun, Runs};
 use crate::Timeouts;
 use crate::message::{Heartbeat, Hello, LeaderMessage, Role, WorkerId};
@@ -91,6 +91,12 @@ pub fn close_silent_sessions(runs: &mut Runs, context: &mut SchedulerContext) {
         entry.is_connected && now >= entry.last_received_at + timeout.max(entry.timeouts.session)
     }) {
         close_session(runs, context, worker, EvictionCause::HeartbeatTimeout);
+    }
+}
+
+pub fn release_fallback_workers(runs: &mut Runs, context: &mut SchedulerContext) {
+    for worker in list_unneeded_fallback_workers(context) {
+        close_session(runs, context, worker, EvictionCause::ConnectionClosed);
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use fleetcheck_engine::{EngineError, Participant};
 
-use super::router::Router;
+use super::router::BatchRouter;
 use crate::grid::Neighbor;
 use crate::message::{Marker, RoundCost};
 
@@ -52,7 +52,7 @@ impl Barrier {
     }
 
     /// Enters the barrier with this member's own `marker`. It must have queued all its batches.
-    pub fn enter_barrier(&mut self, marker: Marker, router: &mut Router) {
+    pub fn enter_barrier(&mut self, marker: Marker, router: &mut BatchRouter) {
         self.start_stage(0, marker, router);
     }
 
@@ -61,7 +61,7 @@ impl Barrier {
     pub fn poll_round(
         &mut self,
         participant: &dyn Participant,
-        router: &mut Router,
+        router: &mut BatchRouter,
     ) -> Result<Option<Marker>, EngineError> {
         while let Some((stage, own_marker)) = self.pending.take() {
             let Some(&source_count) = self.source_counts.get(stage) else {
@@ -81,7 +81,7 @@ impl Barrier {
         Ok(None)
     }
 
-    fn start_stage(&mut self, stage: usize, marker: Marker, router: &mut Router) {
+    fn start_stage(&mut self, stage: usize, marker: Marker, router: &mut BatchRouter) {
         router.queue_marker(stage, &marker);
         self.pending = Some((stage, marker));
     }

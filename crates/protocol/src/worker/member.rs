@@ -10,14 +10,14 @@ use super::barrier::Barrier;
 use super::effects::Effects;
 use super::links::Links;
 use super::reporter::Reporter;
-use super::router::Router;
+use super::router::BatchRouter;
 use super::task::{RoundStep, StepResult};
 use super::thief::Thief;
 use super::waits::{Cause, Waits};
 use crate::Timeouts;
 use crate::grid::Neighbor;
 use crate::message::{
-    Assignment, Batch, Envelope, Item, Marker, NeighborWait, Outcome, RoundCost, RunEpoch,
+    Assignment, Envelope, Item, Marker, NeighborWait, Outcome, RoundCost, RoutedBatch, RunEpoch,
 };
 
 pub struct EpochMember {
@@ -33,7 +33,7 @@ pub struct EpochMember {
     /// The leader has asked this member to hand its shards over.
     pub is_leaving: bool,
     neighbors: Vec<Neighbor>,
-    router: Router,
+    router: BatchRouter,
     barrier: Barrier,
     waits: Waits,
     next_step: Option<RoundStep>,
@@ -72,7 +72,7 @@ impl EpochMember {
             has_begun: false,
             outcome: None,
             is_leaving: false,
-            router: Router::new(grid, member, &neighbors, assignment.packet_bytes),
+            router: BatchRouter::new(grid, member, &neighbors, assignment.packet_bytes),
             barrier: Barrier::new(grid.get_stage_count(), &neighbors),
             next_step: Some(RoundStep::BeginEpoch {
                 member,
@@ -211,7 +211,7 @@ impl EpochMember {
     pub fn send_batch(&mut self, destination: usize, data: Vec<u8>) -> Result<(), EngineError> {
         check_destination(destination, &self.assignment)?;
         self.round_batch_bytes += data.len() as u64;
-        let batch = Batch {
+        let batch = RoutedBatch {
             round: self.barrier.get_round(),
             destination: destination as u32,
             data: data.into(),

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use crate::Grid;
 use crate::grid::Neighbor;
-use crate::message::{Batch, Item, Marker};
+use crate::message::{Item, Marker, RoutedBatch};
 
 /// Packets per window.
 const WINDOW_PACKETS: u64 = 4;
@@ -36,7 +36,7 @@ struct StageQueue {
 }
 
 /// Links are indexed as in [`Grid::list_neighbors`].
-pub struct Router {
+pub struct BatchRouter {
     grid: Grid,
     member: u32,
     channels: Vec<Channel>,
@@ -45,11 +45,11 @@ pub struct Router {
 }
 
 /// Returns the bytes of credit that `batch` takes, including its header.
-fn compute_batch_cost(batch: &Batch) -> u64 {
+fn compute_batch_cost(batch: &RoutedBatch) -> u64 {
     batch.data.len() as u64 + 16
 }
 
-impl Router {
+impl BatchRouter {
     pub fn new(
         grid: Grid,
         member: u32,
@@ -97,7 +97,7 @@ impl Router {
     }
 
     /// Queues `batch` for its next hop, or returns it if this member is its destination.
-    pub fn route_batch(&mut self, batch: Batch) -> Option<Batch> {
+    pub fn route_batch(&mut self, batch: RoutedBatch) -> Option<RoutedBatch> {
         let Some(hop) = self.grid.find_next_hop(self.member, batch.destination) else {
             return Some(batch);
         };
@@ -113,7 +113,7 @@ impl Router {
     }
 
     /// Like [`Self::route_batch`], for a batch that arrived on `link`.
-    pub fn receive_batch(&mut self, link: usize, batch: Batch) -> Option<Batch> {
+    pub fn receive_batch(&mut self, link: usize, batch: RoutedBatch) -> Option<RoutedBatch> {
         self.channels[link].owed_bytes += compute_batch_cost(&batch);
         self.route_batch(batch)
     }

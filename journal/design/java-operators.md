@@ -39,4 +39,5 @@ The guess that each era would need its own implementation was wrong.
 
 TLC loads `Name.class` for the module `Name`, and annotated methods of `tlc2.overrides`. The class path is unknown, so the client searches the module's directory and the libraries.
 Refusing any module beside a Java file would hit every checkout of the community modules, and every directory with `tla2tools.jar`. So the search matches operators: by the
-constant pool of a class, and by the annotations or method names of a source. An operator that a later community version moves to Java is thus a doubt too, if its code lies in the library.
+annotations of a class or a source, or else by its method names. Matching any string of an annotated class was tried first, and gave three false doubts
+in the community modules, whose error messages name other operators. An operator that a later community version moves to Java is thus a doubt too, if its code lies in the library.

@@ -1,6 +1,6 @@
 //! Finds the Java code that TLC may run in place of the definitions of a module.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -106,51 +106,91 @@ fn read_code(reader: impl Read) -> std::io::Result<Vec<u8>> {
     Ok(code)
 }
 
-/// TLC binds a method by its annotation, which has the module and the operator as strings, or else by the
-/// names of the class and the method.
+/// The text of a class or a source file.
+enum Code {
+    /// With the index of each text in its constant pool.
+    Class(Vec<u8>, HashMap<Vec<u8>, u16>),
+    /// Without white space.
+    Source(String),
+}
+
+impl Code {
+    /// Whether an annotation has `key = "value"`.
+    fn has_element(&self, key: &str, value: &str) -> bool {
+        match self {
+            Self::Class(bytes, indexes) => {
+                let pair = indexes
+                    .get(key.as_bytes())
+                    .zip(indexes.get(value.as_bytes()));
+                pair.is_some_and(|(key, value)| {
+                    let element = [&key.to_be_bytes()[..], b"s", &value.to_be_bytes()].concat();
+                    memmem::find(bytes, &element).is_some()
+                })
+            }
+            Self::Source(text) => text.contains(&format!("{key}=\"{value}\"")),
+        }
+    }
+
+    /// A string counts too, because a class registers its method for a symbol such as `++` by that.
+    fn may_have_method(&self, name: &str) -> bool {
+        match self {
+            Self::Class(_, indexes) => indexes.contains_key(name.as_bytes()),
+            Self::Source(text) => {
+                text.contains(&format!("{name}(")) || text.contains(&format!("\"{name}\""))
+            }
+        }
+    }
+}
+
+/// Returns the index of each text in the constant pool of `class`, or `None` if that is damaged.
+fn index_constant_pool(class: &[u8]) -> Option<HashMap<Vec<u8>, u16>> {
+    let read_u16 = |offset| Some(u16::from_be_bytes(*class.get(offset..)?.first_chunk()?));
+    let (mut indexes, mut index, mut offset) = (HashMap::new(), 1, 10);
+    while index < read_u16(8)? {
+        let (byte_count, index_count) = match class.get(offset)? {
+            1 => {
+                let length = usize::from(read_u16(offset + 1)?);
+                indexes.insert(class.get(offset + 3..offset + 3 + length)?.to_vec(), index);
+                (2 + length, 1)
+            }
+            7 | 8 | 16 | 19 | 20 => (2, 1),
+            15 => (3, 1),
+            5 | 6 => (8, 2),
+            _ => (4, 1),
+        };
+        (offset, index) = (offset + 1 + byte_count, index.saturating_add(index_count));
+    }
+    Some(indexes)
+}
+
+/// TLC binds a method by its annotation, or else by the names of the class and the method.
 fn search_code(path: &Path, reader: impl Read, operators: &Operators) -> Result<Vec<JavaOperator>> {
-    let code = read_code(reader)?;
-    let contains = |text: &[u8]| memmem::find(&code, text).is_some();
+    let bytes = read_code(reader)?;
     let is_class = path.extension().is_some_and(|it| it == "class");
-    // The constant pool of a class has strings and method names as a tag, a length and the text.
-    let has_string = |text: &str| match is_class {
-        true => contains(
-            &[
-                &[1],
-                &(text.len() as u16).to_be_bytes()[..],
-                text.as_bytes(),
-            ]
-            .concat(),
-        ),
-        false => contains(format!("\"{text}\"").as_bytes()),
+    let pool = is_class.then(|| index_constant_pool(&bytes)).flatten();
+    let is_damaged = is_class && pool.is_none();
+    let code = match pool {
+        Some(indexes) => Code::Class(bytes, indexes),
+        None => Code::Source(String::from_utf8_lossy(&bytes).split_whitespace().collect()),
     };
-    let has_method = |name: &str| {
-        ["(", " ("]
-            .iter()
-            .any(|it| contains(format!(" {name}{it}").as_bytes()))
-    };
-    let annotations = [
-        "TLAPlusOperator",
-        "TLAPlusCallable",
-        "@Evaluation",
-        "/Evaluation;",
-    ];
-    let is_annotated = annotations.iter().any(|it| contains(it.as_bytes()));
-    let modules = operators.iter().filter(|(module, _)| match is_annotated {
-        true => has_string(module),
-        false => path.file_stem().is_some_and(|stem| stem == module.as_str()),
-    });
-    let found = modules.flat_map(|(module, names)| {
-        let is_implemented =
-            |name: &&String| has_string(name) || !is_annotated && !is_class && has_method(name);
-        names
-            .iter()
-            .filter(is_implemented)
-            .map(|name| JavaOperator {
-                module: module.clone(),
-                operator: name.clone(),
-                file: path.display().to_string(),
-            })
-    });
-    Ok(found.collect())
+    let mut found = Vec::new();
+    for (module, names) in operators {
+        let is_annotated = code.has_element("module", module);
+        let is_named = path.file_stem().is_some_and(|stem| stem == module.as_str());
+        let is_implemented = |name: &&String| match is_annotated {
+            true => code.has_element("identifier", name) || code.has_element("definition", name),
+            false => is_named && (is_damaged || code.may_have_method(name)),
+        };
+        found.extend(
+            names
+                .iter()
+                .filter(is_implemented)
+                .map(|name| JavaOperator {
+                    module: module.clone(),
+                    operator: name.clone(),
+                    file: path.display().to_string(),
+                }),
+        );
+    }
+    Ok(found)
 }

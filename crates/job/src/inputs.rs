@@ -2,7 +2,7 @@
 
 use std::env::VarError;
 
-use fleetcheck_frontend::{DoubtName, Sources, StopFlag};
+use fleetcheck_frontend::{DoubtName, StopFlag};
 use fleetcheck_tla::{TlaError, list_environment_names, read_constants};
 use sha2::{Digest, Sha256};
 
@@ -15,19 +15,6 @@ fn convert_error(error: TlaError) -> JobError {
 }
 
 impl RunSpec {
-    pub(crate) fn get_sources(&self) -> Sources<'_> {
-        Sources {
-            file_name: &self.file_name,
-            text: &self.model_text,
-            config: self.config.as_ref(),
-            modules: &self.modules,
-            constants: &self.constants,
-            environment: &self.environment,
-            java_operators: &self.java_operators,
-            witness: self.options.witness.as_deref(),
-        }
-    }
-
     /// Sets the constants from the user's `assignments`, and then [reads the environment](Self::read_environment).
     pub fn assign_constants(&mut self, assignments: &[(String, String)]) -> Result<(), JobError> {
         self.constants = assignments.iter().cloned().collect();

@@ -1,10 +1,25 @@
 //! Selects the front end of a model.
 
-use fleetcheck_frontend::{Oracle, Outline, SourceModel, StopFlag};
+use fleetcheck_frontend::{Oracle, Outline, SourceModel, Sources, StopFlag};
 use fleetcheck_tla::frontend::CheckedSpecification;
 
 use crate::tla::TlaSource;
 use crate::{JobError, RunSpec, check_format_version};
+
+impl RunSpec {
+    pub(crate) fn get_sources(&self) -> Sources<'_> {
+        Sources {
+            file_name: &self.file_name,
+            text: &self.model_text,
+            config: self.config.as_ref(),
+            modules: &self.modules,
+            constants: &self.constants,
+            environment: &self.environment,
+            java_operators: &self.java_operators,
+            witness: self.options.witness.as_deref(),
+        }
+    }
+}
 
 fn load_source(spec: &RunSpec, stop: &StopFlag) -> Result<Box<dyn SourceModel>, JobError> {
     let sources = spec.get_sources();

@@ -5,12 +5,30 @@ use std::io::Write;
 use crate::doubts::create_sandbox;
 use crate::support::{Sandbox, assert_contains};
 
-/// Returns the entries of a class's constant pool for `texts`.
+/// Returns the start of a class whose constant pool has `texts`.
 fn encode_constant_pool(texts: &[&str]) -> Vec<u8> {
+    let header = [
+        0xca,
+        0xfe,
+        0xba,
+        0xbe,
+        0,
+        0,
+        0,
+        61,
+        0,
+        texts.len() as u8 + 1,
+    ];
     let entries = texts
         .iter()
         .map(|text| [&[1, 0, text.len() as u8], text.as_bytes()].concat());
-    entries.flatten().collect()
+    header.into_iter().chain(entries.flatten()).collect()
+}
+
+/// Returns the parts of a class that annotate `identifier` of `Checks`. It also has the string `IsValid`.
+fn encode_annotation(identifier: &str) -> Vec<u8> {
+    let pool = encode_constant_pool(&["IsValid", "identifier", identifier, "module", "Checks"]);
+    [&pool[..], &[0, 2, b's', 0, 3, 0, 4, b's', 0, 5]].concat()
 }
 
 fn create_archive(name: &str, content: &[u8]) -> Vec<u8> {
@@ -37,11 +55,11 @@ fn create_project(path: &str, content: &[u8]) -> Sandbox {
 #[test]
 fn java_code_for_a_used_operator_is_a_doubt() {
     let class = encode_constant_pool(&["Checks", "IsValid"]);
-    let annotated =
-        encode_constant_pool(&["Ltlc2/overrides/TLAPlusOperator;", "IsValid", "Checks"]);
+    let annotated = encode_annotation("IsValid");
     let annotation = br#"@TLAPlusOperator(identifier = "IsValid", module = "Checks")"#;
     for (path, content) in [
         ("Checks.class", class.clone()),
+        ("Checks.class", b"unreadable".to_vec()),
         ("library/tlc2/module/Checks.class", class.clone()),
         (
             "Checks.java",
@@ -75,6 +93,7 @@ fn other_java_code_is_ignored() {
             encode_constant_pool(&["Checks", "Unused", "IsValidated"]),
         ),
         ("Other.class", encode_constant_pool(&["Checks", "IsValid"])),
+        ("tlc2/overrides/Checks.class", encode_annotation("Unused")),
         ("damaged.jar", b"no archive".to_vec()),
     ] {
         create_project(path, &content).run_command("check Main.tla", 0);

@@ -207,7 +207,7 @@ pub fn find_module_path(name: &str, root: &Path, libraries: &[PathBuf]) -> Optio
 pub struct Imports {
     /// All files except for the root and the built-in ones.
     pub files: Vec<SourceFile>,
-    /// By module, including the root, the operators that are evaluated as written whatever their text.
+    /// By module, including the root, the operators that are evaluated as written.
     pub written_operators: BTreeMap<String, Vec<String>>,
 }
 
@@ -219,9 +219,13 @@ pub fn collect_imports(
         let module_set = ModuleSet::load(specification, find_module)?;
         let modules = (module_set.modules.iter()).filter(|(name, _)| !is_standard_module(name));
         let written_operators = modules.map(|(name, parsed)| {
-            let operators = parsed.list_definitions().map(|it| it.name.text.clone());
-            let written = operators.filter(|it| !module_set.is_community_operator(name, it));
-            (name.clone(), written.collect())
+            let written = parsed
+                .list_definitions()
+                .filter(|it| !module_set.is_replaced(name, it));
+            (
+                name.clone(),
+                written.map(|it| it.name.text.clone()).collect(),
+            )
         });
         let files = specification.sources[1..].iter();
         Ok(Imports {

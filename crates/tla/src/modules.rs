@@ -117,16 +117,15 @@ impl ModuleSet {
             .map_or("", |it| &it.text)
     }
 
-    /// Whether the community modules implement `operator` of the imported `module` in Java.
-    pub fn is_community_operator(&self, module: &str, operator: &str) -> bool {
+    /// Whether a built-in operator stands for `definition` of the imported `module`.
+    pub fn is_replaced(&self, module: &str, definition: &Definition) -> bool {
+        let name = definition.name.text.as_str();
+        let mut natives =
+            (self.overrides.get(module).into_iter()).flat_map(ParsedModule::list_definitions);
         // The built-in `&`, `|` and `^^` stand for the local operators that they call.
-        module == "Bitwise" && matches!(operator, "And" | "Or" | "Xor")
-            || (self
-                .overrides
-                .get(module)
-                .into_iter()
-                .flat_map(ParsedModule::list_definitions))
-            .any(|it| !it.is_local && it.name.text == operator)
+        let is_native = module == "Bitwise" && matches!(name, "And" | "Or" | "Xor")
+            || natives.any(|it| !it.is_local && it.name.text == name);
+        is_native && self.recognitions.get(&definition.span) == Some(&Recognition::Published)
     }
 
     pub fn is_in_standard_module(&self, span: Span) -> bool {

@@ -114,3 +114,15 @@ fn an_annotated_class_of_another_package_is_found() {
         sandbox.run_command(&format!("{command} --allow java-operator"), 0);
     }
 }
+
+#[test]
+fn a_class_for_an_own_module_with_a_community_name_is_found() {
+    let sandbox = create_sandbox("EXTENDS Graphs ASSUME AreConnectedIn(1, 2, 3)", "");
+    sandbox.write_module("Graphs", "AreConnectedIn(m, n, G) == TRUE");
+    sandbox.run_command("check Main.tla", 0);
+    sandbox.write_file("Graphs.class", encode_constant_pool(&["AreConnectedIn"]));
+    assert_contains(
+        &sandbox.run_command("check Main.tla", 2).stderr,
+        "Graphs.class",
+    );
+}

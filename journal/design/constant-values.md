@@ -14,7 +14,7 @@ A value could also have no effect at all: within an instance, or for a constant 
 | Refuse every new model value | `Nodes={n1, n2, n3}` is the most common override |
 | Refuse a word that is a string literal of the specification | It misses `"serializable"`, which the specification never tests, and refuses the obvious sweep |
 | Make every TOML string a TLA+ string | Suites write sets and model values as TOML strings |
-| Convert while loading, as for `True` | A saved run is loaded again to rebuild its trace, and so is a schedule. Their values would change their meaning. |
+| Convert while loading, as for `True` | A saved run is loaded again to rebuild a long trace, and so is a schedule. Their values would change their meaning. |
 
 The client now rewrites the value once, and the run stores the explicit text. The evidence is the kind of the value that the option replaces, which may be the literal body of a
 definition. Where that does not decide, the word is refused, and `@word` is the spelling that asks for a model value.

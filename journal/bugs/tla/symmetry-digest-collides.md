@@ -23,6 +23,7 @@
   - With a product term per state, the orbit of "`next` is one cycle through all nodes" has the digest `sum over cycles of the product of w[i, next[i]]`.
     That is the Hamiltonian cycle polynomial, which is #P-hard to evaluate. So no general method is polynomial in the number of values.
   - No digest at all for a large group gives no wrong answer, but loses the changes that the partial digest does show.
-- **Test:** `tla_results::different_orbits_have_different_digests_with_and_without_symmetry`.
+- **Second fix:** A result says whether its digest is partial, and `diff` claims no equality from such a digest. Different partial digests still show a change.
+- **Test:** `tla_results::diff_claims_no_equality_from_the_digest_of_a_large_group`, and `tla_results::different_orbits_have_different_digests_with_and_without_symmetry`.
 - **Cost:** One term per image and stored state. With 24 permutations, a check of 4.9 million small states took 71 s of CPU time instead of 51 s, in
   single runs on a busy machine. Digests under `SYMMETRY` differ from those of earlier versions.

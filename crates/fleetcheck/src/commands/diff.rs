@@ -50,7 +50,8 @@ struct Comparison {
     verdict: Pair<Verdict>,
     states: Pair<u128>,
     depth: Pair<Option<u32>>,
-    same_state_digest: bool,
+    /// `None` if equal digests do not show that the states are equal.
+    same_state_digest: Option<bool>,
     added: Vec<String>,
     removed: Vec<String>,
     changed: Vec<String>,
@@ -108,9 +109,7 @@ fn compare_results(old: &RunResult, new: &RunResult) -> Comparison {
         verdict: Pair::select(old, new, |result| result.verdict),
         states: Pair::select(old, new, |result| result.states),
         depth: Pair::select(old, new, |result| result.depth),
-        // A result without a digest has zeros.
-        same_state_digest: old.state_digest == new.state_digest
-            && old.state_digest.bytes().any(|digit| digit != b'0'),
+        same_state_digest: compare_digests(old, new),
         added,
         removed,
         changed,
@@ -120,6 +119,13 @@ fn compare_results(old: &RunResult, new: &RunResult) -> Comparison {
         witnesses_gained: list_covers_hit_only_in(new, old),
         warnings: list_warnings(old, new),
     }
+}
+
+fn compare_digests(old: &RunResult, new: &RunResult) -> Option<bool> {
+    // A result without a digest has zeros.
+    let is_equal =
+        old.state_digest == new.state_digest && old.state_digest.bytes().any(|digit| digit != b'0');
+    (!is_equal || !old.is_digest_partial && !new.is_digest_partial).then_some(is_equal)
 }
 
 /// Compares the parts that both hashes have. Results of earlier versions have only the first.
@@ -238,6 +244,12 @@ fn list_warnings(old: &RunResult, new: &RunResult) -> Vec<String> {
                 .to_owned(),
         );
     }
+    if compare_digests(old, new).is_none() {
+        warnings.push(
+            "the states may differ, because the SYMMETRY is too large for an exact digest"
+                .to_owned(),
+        );
+    }
     let (old_reductions, new_reductions) = (format_reductions(old), format_reductions(new));
     if old_reductions != new_reductions {
         warnings.push(format!(
@@ -248,7 +260,7 @@ fn list_warnings(old: &RunResult, new: &RunResult) -> Vec<String> {
 }
 
 fn format_comparison(old: &RunResult, new: &RunResult, comparison: Comparison) -> String {
-    let states = if comparison.same_state_digest {
+    let states = if comparison.same_state_digest == Some(true) {
         format!("{} in both, with the same digest", HumanCount(new.states))
     } else {
         let percent = 100.0 * (new.states as f64 / old.states.max(1) as f64 - 1.0);

@@ -214,8 +214,7 @@ fn instances_of_a_module_without_parameters_share_its_definitions() {
 }
 
 #[test]
-#[should_panic(expected = "two orbits have the same digest")]
-fn known_issue_the_digest_distinguishes_all_orbits_of_a_large_group() {
+fn diff_claims_no_equality_from_the_digest_of_a_large_group() {
     let body = r"CONSTANTS Nodes, IsEqual
 VARIABLES next, peer
 Init == /\ next \in {p \in Permutations(Nodes) : \A n \in Nodes : n \notin {p[p[n]], p[p[p[n]]]}}
@@ -226,11 +225,25 @@ Symmetry == Permutations(Nodes)";
         body,
         "INIT Init NEXT Next SYMMETRY Symmetry CONSTANT Nodes = {a, b, c, d, e, f}",
     );
-    let digests = ["TRUE", "FALSE"].map(|value| {
-        let arguments = format!("check Main.tla --const IsEqual={value} --json");
-        sandbox.run_command(&arguments, 0).parse_json()["state_digest"].to_string()
-    });
-    assert_ne!(digests[0], digests[1], "two orbits have the same digest");
+    for value in ["TRUE", "FALSE"] {
+        let output =
+            sandbox.run_command(&format!("check Main.tla --const IsEqual={value} --json"), 0);
+        sandbox.write_file(&format!("{value}.json"), output.stdout);
+    }
+    let comparison = sandbox
+        .run_command("diff TRUE.json FALSE.json --json", 0)
+        .parse_json();
+    assert!(comparison["same_state_digest"].is_null(), "{comparison}");
+    sandbox.write_file(
+        "Main.cfg",
+        sandbox.read_file("Main.cfg").replace(", e, f", ""),
+    );
+    let output = sandbox.run_command("check Main.tla --const IsEqual=TRUE --json", 0);
+    sandbox.write_file("small.json", output.stdout);
+    let comparison = sandbox
+        .run_command("diff small.json small.json --json", 0)
+        .parse_json();
+    assert_eq!(comparison["same_state_digest"], true);
 }
 
 #[test]

@@ -15,6 +15,8 @@ use crate::{Problem, Tuning};
 /// Below this, a level of whole states is cheaper on one shard, unless it takes the longer time.
 const MIN_WIDE_LEVEL: u64 = 4096;
 const MIN_SHARED_LEVEL_MICROS: u64 = 2000;
+/// A level with this many successors per entry is no measure of the next one.
+const MIN_FAN_OUT: u64 = 64;
 /// A search takes more members once a level takes this long, which is several barriers.
 const MIN_WIDENING_MICROS: u64 = 20_000;
 /// Each widening moves all entries, so there are few of them.
@@ -136,6 +138,7 @@ fn select_width(observation: Observation) -> usize {
         }
         Storage::Flat if width == 0 => usize::from(
             entry_count >= MIN_WIDE_LEVEL
+                || predicts_wide_level(entry_count, observation.sent_count)
                 || is_divisible && level_micros >= MIN_SHARED_LEVEL_MICROS,
         ),
         Storage::Flat
@@ -151,6 +154,11 @@ fn select_width(observation: Observation) -> usize {
         Storage::Flat if is_quick && entry_count < 4 * MIN_WIDE_LEVEL => 1,
         Storage::Flat => width,
     }
+}
+
+/// Whether a narrow level of `entry_count` entries, which has sent `sent_count`, is likely to precede a wide one.
+pub fn predicts_wide_level(entry_count: u64, sent_count: u64) -> bool {
+    sent_count >= MIN_WIDE_LEVEL.max(MIN_FAN_OUT * entry_count)
 }
 
 /// Returns the microseconds that a search loses before it narrows, if moving its entries takes
@@ -339,6 +347,14 @@ mod tests {
         #[rustfmt::skip]
         let cases = [
             ("narrow levels", observe_level(0, 2500, 600), 0),
+            (
+                "few states have many successors",
+                Observation {
+                    sent_count: 9600,
+                    ..observe_level(0, 4, 600)
+                },
+                1,
+            ),
             ("a wide level", observe_level(0, 5000, 600), 1),
             ("on a single thread", sequential, 0),
             ("whose memory begins to fill", Observation { stored_bytes: 400 << 20, ..sequential }, 1),

@@ -18,7 +18,7 @@ use crate::error::{Interruption, RoundResult, ensure};
 use crate::search::level_report::LevelReport;
 use crate::search::levels::Level;
 use crate::search::step::LevelStep;
-use crate::search::width::get_widening_threshold;
+use crate::search::width::{get_widening_threshold, predicts_wide_level};
 use crate::space::{Form, StateSpace, Visit};
 use crate::store::OwnedShard;
 use crate::store::history::ChunkSlice;
@@ -413,6 +413,7 @@ pub fn explore_narrow_levels<S: StateSpace>(
             || entry_count >= MAX_NARROW_ENTRIES
             || report.levels.len() >= max_level_count
             || is_timed && start.elapsed() > MAX_NARROW_TIME
+            || is_timed && predicts_wide_level(inserted.entry_count, state.router.sent.count)
         {
             report.findings.drain_from(&mut state.findings);
             return Ok(report);

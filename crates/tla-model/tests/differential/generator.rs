@@ -188,7 +188,8 @@ pub fn generate_specification(seed: u64) -> (String, String) {
     }
     module += "Next == Action0 \\/ Action1 \\/ Action2 \\/ Action3 \\/ Action4\n";
     for (name, template) in [
-        ("Invariant", "$B \\/ $B \\/ $B"),
+        // The loader evaluates an invariant without a variable, and refuses it if that fails.
+        ("Invariant", "$B \\/ $B \\/ $B \\/ (FALSE /\\ flag)"),
         ("Conjunction", "$B /\\ \\A %M \\in messages : $B"),
         ("Constraint", "$B \\/ $B \\/ count < 3"),
         (

@@ -9,6 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use fleetcheck_job::EarlyViolation;
 use fleetcheck_protocol::status::LiveStatus;
 use tokio::time::{Instant, timeout};
 
@@ -226,12 +227,12 @@ impl Server {
             }
         }
         let runs = state.queue.iter().filter(|_| !state.is_sealed);
-        for run in runs.filter(|run| run.epoch != 0 && run.announcement.is_none()) {
+        for run in runs.filter(|run| run.epoch != 0 && run.early_violation.is_none()) {
             let walks = live.get_progress(run.id).and_then(|it| it.walks.as_ref());
-            if let Some(walks) = walks.filter(|walks| walks.violation.is_some()) {
+            if let Some(result) = walks.and_then(|walks| EarlyViolation::from_progress(walks)) {
                 let command = Command::AnnounceViolation {
                     run: run.id,
-                    result: Arc::clone(&walks.result),
+                    result,
                 };
                 self.propose_if_active(command).await?;
             }

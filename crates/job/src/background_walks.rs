@@ -37,18 +37,18 @@ pub(crate) struct BackgroundWalks(Arc<Shared>, Option<Arc<RequiredWalks>>);
 
 /// The violation that any walks of a run have found first.
 #[derive(Default)]
-struct Announcement {
+struct EarlyViolationSlot {
     first: OnceLock<WalkProgress>,
-    /// Replaces an announcement that was made during its shrinking.
+    /// Replaces an early violation that was stored during its shrinking.
     shrunk: OnceLock<WalkProgress>,
 }
 
-impl Announcement {
-    fn announce_unshrunk(&self, result: RunResult) {
+impl EarlyViolationSlot {
+    fn store_unshrunk(&self, result: RunResult) {
         _ = self.first.set(result.into_walk_progress());
     }
 
-    fn announce_final(&self, result: RunResult) {
+    fn store_final(&self, result: RunResult) {
         let progress = result.into_walk_progress();
         _ = self.shrunk.set(progress.clone());
         _ = self.first.set(progress);
@@ -66,14 +66,14 @@ struct Shared {
     has_peers: AtomicBool,
     is_member_idle: AtomicBool,
     spent_micros: AtomicU64,
-    announcement: Arc<Announcement>,
+    early_violation: Arc<EarlyViolationSlot>,
 }
 
 impl BackgroundWalks {
     pub fn start(job: &Job, resources: &Resources) -> Self {
-        let (stop, announcement) = (StopFlag::default(), Arc::default());
+        let (stop, early_violation) = (StopFlag::default(), Arc::default());
         let required_walks =
-            needs_required_walks(job).then(|| RequiredWalks::start(job, &announcement));
+            needs_required_walks(job).then(|| RequiredWalks::start(job, &early_violation));
         let shared = Arc::new(Shared {
             job: Job {
                 stop: stop.clone(),
@@ -87,12 +87,11 @@ impl BackgroundWalks {
             has_peers: AtomicBool::new(false),
             is_member_idle: AtomicBool::new(false),
             spent_micros: AtomicU64::new(0),
-            announcement,
+            early_violation,
         });
         let walks = Self(shared, required_walks);
-        let earlier = job.spec.adjustments.announcement.as_deref();
-        if let Some(result) = earlier.and_then(|json| serde_json::from_str(json).ok()) {
-            walks.adopt_announcement(RunResult::into_walk_progress(result));
+        if let Some(earlier) = &job.spec.adjustments.early_violation {
+            walks.adopt_early_violation(earlier.to_result().into_walk_progress());
             walks.stop_walks();
         } else if can_take_timed_walks(job) && resources.memory_limit >= MIN_MEMORY_LIMIT {
             let shared = Arc::downgrade(&walks.0);
@@ -131,20 +130,20 @@ impl BackgroundWalks {
             .as_ref()
             .map(|it| it.complete_walks(state_count, stop))
         {
-            Some(Err(error)) if self.get_announcement().is_none() => Err(error),
+            Some(Err(error)) if self.get_early_violation().is_none() => Err(error),
             _ => Ok(()),
         }
     }
 
-    pub fn get_announcement(&self) -> Option<&WalkProgress> {
-        let announcement = &self.0.announcement;
-        announcement.shrunk.get().or(announcement.first.get())
+    pub fn get_early_violation(&self) -> Option<&WalkProgress> {
+        let early_violation = &self.0.early_violation;
+        early_violation.shrunk.get().or(early_violation.first.get())
     }
 
-    /// Keeps the first announcement of any member, and ends the timed walks unless they have made it.
+    /// Keeps the first early violation of any member, and ends the timed walks unless they have found it.
     /// Required walks go on, so that a new member 0 arrives at the same shrunk schedule.
-    pub fn adopt_announcement(&self, announcement: WalkProgress) {
-        if self.0.announcement.first.set(announcement).is_ok() {
+    pub fn adopt_early_violation(&self, early_violation: WalkProgress) {
+        if self.0.early_violation.first.set(early_violation).is_ok() {
             self.stop_timed_walks();
         }
     }
@@ -244,7 +243,7 @@ impl Shared {
                         .is_none_or(|failure| problem.overflows.contains(&failure))
             };
             let (statistics, finding) = self.run_threads(&problem, &is_reported)?;
-            let announce = &|result| self.announcement.announce_unshrunk(result);
+            let announce = &|result| self.early_violation.store_unshrunk(result);
             let result = job.finish_and_announce_walks(
                 &problem,
                 &statistics,
@@ -253,7 +252,7 @@ impl Shared {
             )?;
             let Some(adjustments) = result.restart else {
                 if result.violation.is_some() {
-                    self.announcement.announce_final(result);
+                    self.early_violation.store_final(result);
                 }
                 return Ok(());
             };

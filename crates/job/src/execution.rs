@@ -10,14 +10,14 @@ use fleetcheck_engine::{
 use fleetcheck_simulation::{Simulation, WalkProblem};
 
 use crate::background_walks::BackgroundWalks;
-use crate::{Doubt, Job, JobError, RunResult, Verdict};
+use crate::{Doubt, EarlyViolation, Job, JobError, RunResult, Verdict};
 
 pub struct Execution {
     job: Job,
     method: Method,
     member: AtomicUsize,
-    /// A merged report of this epoch has held an announcement.
-    is_announced: AtomicBool,
+    /// A merged report of this epoch has held an early violation.
+    is_violation_shared: AtomicBool,
 }
 
 enum Method {
@@ -28,7 +28,7 @@ enum Method {
         /// The fields of the result that no walk changes.
         base: Box<RunResult>,
         /// A confirmed violation, which is the verdict if the run stops before shrinking ends.
-        announcement: OnceLock<WalkProgress>,
+        early_violation: OnceLock<WalkProgress>,
     },
 }
 
@@ -41,11 +41,10 @@ impl Execution {
             }
             Some(options) => {
                 let problem = job.create_walk_problem(options);
-                let earlier = (job.spec.adjustments.announcement.as_deref())
-                    .and_then(|json| serde_json::from_str(json).ok())
-                    .map(RunResult::into_walk_progress);
+                let earlier = (job.spec.adjustments.early_violation.as_ref())
+                    .map(|it| it.to_result().into_walk_progress());
                 Method::Simulation {
-                    announcement: earlier.map(OnceLock::from).unwrap_or_default(),
+                    early_violation: earlier.map(OnceLock::from).unwrap_or_default(),
                     simulation: Simulation::new(problem.clone(), resources).into(),
                     problem,
                     base: job.create_incomplete(&[], "").into(),
@@ -56,7 +55,7 @@ impl Execution {
             job,
             method,
             member: AtomicUsize::new(0),
-            is_announced: AtomicBool::new(false),
+            is_violation_shared: AtomicBool::new(false),
         })
     }
 
@@ -81,11 +80,11 @@ impl Execution {
             Method::Simulation {
                 simulation,
                 problem,
-                announcement,
+                early_violation,
                 ..
             } => {
                 let (job, (statistics, finding)) = (&self.job, simulation.get_outcome());
-                let announce = &|it: RunResult| _ = announcement.set(it.into_walk_progress());
+                let announce = &|it: RunResult| _ = early_violation.set(it.into_walk_progress());
                 return job.finish_and_announce_walks(
                     problem,
                     &statistics,
@@ -97,18 +96,19 @@ impl Execution {
         walks.stop_timed_walks();
         let state_count = summary.states.count;
         let mut result = self.job.finish(summary)?;
-        if result.verdict == Verdict::Verified {
-            result = self.job.settle_doubts(result)?;
-        }
-        if result.violation.is_none() && result.reductions.unreduced_states.is_none() {
+        if result.violation.is_none() {
             walks.complete_required_walks(state_count, &self.job.stop)?;
         }
-        let announcement = walks.get_announcement().map(|it| &it.result);
+        let early_violation = walks
+            .get_early_violation()
+            .and_then(EarlyViolation::from_progress);
         if let Some(adjustments) = &mut result.restart {
-            adjustments.announcement = announcement.cloned();
-        } else if result.violation.is_none() && announcement.is_some() {
-            result = result.adopt_walks(announcement);
+            adjustments.early_violation = early_violation;
+        } else if let (None, Some(violation)) = (&result.violation, early_violation) {
+            result = result.adopt_walks(Some(violation.to_result()));
             result.restore_trace(&self.job.spec)?;
+        } else if result.verdict == Verdict::Verified {
+            result = self.job.settle_doubts(result)?;
         }
         result.apply_doubts();
         Ok(result)
@@ -134,9 +134,10 @@ impl Execution {
     }
 }
 
-/// A report is an optional announcement, followed by the report of the method.
-fn join_report(announcement: Option<&WalkProgress>, report: &[u8]) -> Vec<u8> {
-    let mut bytes = postcard::to_stdvec(&announcement).expect("an announcement is serializable");
+/// A report is an optional early violation, followed by the report of the method.
+fn join_report(early_violation: Option<&WalkProgress>, report: &[u8]) -> Vec<u8> {
+    let mut bytes =
+        postcard::to_stdvec(&early_violation).expect("an early violation is serializable");
     bytes.extend_from_slice(report);
     bytes
 }
@@ -154,7 +155,7 @@ impl Participant for Execution {
         committed: &[LedgerEntry],
     ) -> Result<(), EngineError> {
         self.member.store(member, Relaxed);
-        self.is_announced.store(false, Relaxed);
+        self.is_violation_shared.store(false, Relaxed);
         self.get_walks()
             .inspect(|walks| walks.set_member(member, member_count));
         (self.get_participant()).begin_epoch(member, member_count, committed)
@@ -194,29 +195,31 @@ impl Participant for Execution {
     }
 
     fn take_report(&self) -> Vec<u8> {
-        let announcement = self.get_walks().and_then(BackgroundWalks::get_announcement);
-        let announcement = announcement.filter(|_| !self.is_announced.load(Relaxed));
-        join_report(announcement, &self.get_participant().take_report())
+        let early_violation = self
+            .get_walks()
+            .and_then(BackgroundWalks::get_early_violation);
+        let early_violation = early_violation.filter(|_| !self.is_violation_shared.load(Relaxed));
+        join_report(early_violation, &self.get_participant().take_report())
     }
 
     fn merge_reports(&self, reports: &[Vec<u8>]) -> Result<Vec<u8>, EngineError> {
-        let (mut announcements, mut inner_reports) = (Vec::new(), Vec::new());
+        let (mut early_violations, mut inner_reports) = (Vec::new(), Vec::new());
         for report in reports {
-            let (announcement, report) = split_report(report)?;
-            announcements.extend(announcement);
+            let (early_violation, report) = split_report(report)?;
+            early_violations.extend(early_violation);
             inner_reports.push(report.to_vec());
         }
-        let shortest = (announcements.iter()).min_by_key(|it| (it.result.len(), &it.result));
+        let shortest = (early_violations.iter()).min_by_key(|it| (it.result.len(), &it.result));
         let merged = self.get_participant().merge_reports(&inner_reports)?;
         Ok(join_report(shortest, &merged))
     }
 
     fn advance_round(&self, merged_report: &[u8]) -> Result<Advance, EngineError> {
-        let (announcement, report) = split_report(merged_report)?;
+        let (early_violation, report) = split_report(merged_report)?;
         let advance = self.get_participant().advance_round(report)?;
-        if let Some((walks, announcement)) = self.get_walks().zip(announcement) {
-            walks.adopt_announcement(announcement);
-            self.is_announced.store(true, Relaxed);
+        if let Some((walks, early_violation)) = self.get_walks().zip(early_violation) {
+            walks.adopt_early_violation(early_violation);
+            self.is_violation_shared.store(true, Relaxed);
         }
         if let Method::Search(engine, walks) = &self.method {
             walks.set_idle(engine.is_idle());
@@ -229,13 +232,13 @@ impl Participant for Execution {
         let walks = match &self.method {
             // Only the progress of member 0 reaches the leader.
             _ if self.member.load(Relaxed) > 0 => None,
-            Method::Search(_, walks) => walks.get_announcement().cloned(),
+            Method::Search(_, walks) => walks.get_early_violation().cloned(),
             Method::Simulation {
                 simulation,
                 problem,
                 base,
-                announcement,
-            } => announcement.get().cloned().or_else(|| {
+                early_violation,
+            } => early_violation.get().cloned().or_else(|| {
                 let (statistics, finding) = simulation.get_outcome();
                 let base = RunResult {
                     has_unconfirmed_violation: finding.is_some(),

@@ -82,14 +82,18 @@ impl RunResult {
             add_progress(&mut result, &model, &settings, progress);
             result.apply_orbit_facts(&spec.adjustments);
         }
-        let walks = progress.and_then(|progress| progress.walks.as_ref());
-        let (json, has_violation) = match (walks, &spec.adjustments.announcement) {
-            (Some(walks), _) if walks.violation.is_some() => (Some(&walks.result), true),
-            (_, Some(announcement)) => (Some(announcement), true),
-            (walks, None) => (walks.map(|walks| &walks.result), false),
+        let early_violation = spec.adjustments.early_violation.as_ref();
+        let walks = progress.and_then(|it| RunResult::from_walk_progress(it.walks.as_ref()?));
+        // The violation of the progress may have been shrunk since.
+        let walks = match early_violation {
+            Some(earlier) if walks.as_ref().is_none_or(|it| it.violation.is_none()) => {
+                Some(earlier.to_result())
+            }
+            _ => walks,
         };
+        let has_violation = walks.as_ref().is_some_and(|it| it.violation.is_some());
         result.has_unconfirmed_violation |= has_violation;
-        result.adopt_walks(json.filter(|_| has_ended || !has_violation))
+        result.adopt_walks(walks.filter(|_| has_ended || !has_violation))
     }
 }
 

@@ -8,6 +8,7 @@ mod comparison;
 mod compile;
 mod counterexample;
 mod doubts;
+mod early_violation;
 mod envelope;
 mod error;
 mod execution;
@@ -32,6 +33,7 @@ mod stop;
 mod tla;
 mod version1;
 
+pub use early_violation::EarlyViolation;
 pub use envelope::decode_json;
 pub use error::*;
 pub use execution::Execution;

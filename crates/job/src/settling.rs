@@ -15,12 +15,14 @@ use crate::{Adjustments, Doubt, DoubtName, Job, JobError, RunResult, Verdict};
 
 /// For a run that is verified if the search stays undecided.
 const SMALL_BOUNDS: SearchBounds = SearchBounds {
-    state_count: 1 << 14,
+    state_count: 1 << 13,
+    word_count: 1 << 19,
     work: 1 << 22,
 };
 /// For a run that is incomplete otherwise.
 const LARGE_BOUNDS: SearchBounds = SearchBounds {
     state_count: 1 << 18,
+    word_count: 1 << 22,
     work: 1 << 27,
 };
 /// Each widening of the layout compiles the model again.
@@ -34,6 +36,7 @@ impl Job {
     /// Removes from the verified `result` the doubts that are unfounded, or gives it the violation that
     /// its `SYMMETRY` or `VIEW` has hidden.
     pub(crate) fn settle_doubts(&self, mut result: RunResult) -> Result<RunResult, JobError> {
+        let start_time = std::time::Instant::now();
         if self.compiled.encoding.is_symmetric() || self.model.get_source().has_hidden_variables() {
             result = self.search_without_reductions(result)?;
         }
@@ -41,6 +44,7 @@ impl Job {
         if !result.bounds.safety_only {
             self.settle_liveness_doubts(&mut result.doubts);
         }
+        tracing::debug!(elapsed = ?start_time.elapsed(), "the bounded searches have ended");
         match self.stop.load(Relaxed) {
             true => Err(JobError::Stopped),
             false => Ok(result),
@@ -64,6 +68,10 @@ impl Job {
         } else {
             SMALL_BOUNDS
         };
+        if !is_needed && result.states > bounds.state_count as u128 {
+            // The search could not end, and the required walks have looked for a violation.
+            return Ok(result);
+        }
         let mut job = self.clone();
         for widening_count in 0.. {
             let widens_layout = is_needed && widening_count < MAX_WIDENING_COUNT;

@@ -23,7 +23,7 @@ use crate::{
 const MAX_WIDENING_COUNT: u32 = 6;
 const SHRINKING_MEMORY_BYTES: u64 = 128 << 20;
 /// If shrinking takes longer, the shortest schedule so far is confirmed and announced.
-const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(250);
+const EARLY_REPORT_DELAY: Duration = Duration::from_millis(250);
 
 pub(crate) const HIDDEN_VIOLATION_WARNING: &str =
     "the VIEW or SYMMETRY hides a violation from the search that uses it, and from TLC";
@@ -162,7 +162,7 @@ impl Job {
                 .map_err(|error| JobError::Internal(format!("cannot start a thread: {error}")))?;
             // The confirmation of the final path reports errors, so that they do not depend on timing.
             if let Some(announce) = announce
-                && receiver.recv_timeout(ANNOUNCEMENT_DELAY) == Err(RecvTimeoutError::Timeout)
+                && receiver.recv_timeout(EARLY_REPORT_DELAY) == Err(RecvTimeoutError::Timeout)
             {
                 let path = lock_shortest().clone();
                 if let Some(result) = confirm(&path).ok().filter(|it| it.violation.is_some()) {
@@ -232,10 +232,14 @@ impl RunResult {
         }
     }
 
-    /// Returns the result of a run that has no violation of its own, given the JSON of
-    /// [`WalkProgress::result`]. It needs [`Self::restore_trace`].
-    pub fn adopt_walks(self, json: Option<&Arc<str>>) -> Self {
-        let walks = json.and_then(|json| serde_json::from_str::<Self>(json).ok());
+    /// Undoes [`Self::into_walk_progress`], except for the trace.
+    pub fn from_walk_progress(walks: &WalkProgress) -> Option<Self> {
+        crate::decode_json(walks.result.as_bytes()).ok()
+    }
+
+    /// Returns the result of a run that ends with this result of its search, and that of its `walks`.
+    /// It needs [`Self::restore_trace`].
+    pub fn adopt_walks(self, walks: Option<Self>) -> Self {
         let Some(mut walks) = walks.filter(|_| self.violation.is_none() && self.restart.is_none())
         else {
             return self;

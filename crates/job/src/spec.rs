@@ -1,7 +1,6 @@
 //! What a user asks for.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use fleetcheck_engine::{DeadlockMode, SearchOrder, Tuning};
 use fleetcheck_frontend::{DoubtName, Environment, JavaOperator, SourceFile};
@@ -9,7 +8,7 @@ use fleetcheck_simulation::WalkOptions;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{CHECKER_VERSION, FORMAT_VERSION, Reductions, RuleCoverage};
+use crate::{CHECKER_VERSION, EarlyViolation, FORMAT_VERSION, Reductions, RuleCoverage};
 
 /// Everything that determines a run. Nodes need no other input.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,9 +58,10 @@ pub struct Adjustments {
     pub orbit_count: Option<u128>,
     /// How often a simulation has widened its layout.
     pub widening_count: u32,
-    /// The result, as JSON, for a violation that random walks found beside an earlier search.
-    pub announcement: Option<Arc<str>>,
-    /// The other facts of that search, which the result reports.
+    /// What random walks found beside an earlier search.
+    #[serde(rename = "announcement")]
+    pub early_violation: Option<EarlyViolation>,
+    /// The other facts of the search with symmetry, which the result reports.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub orbit_facts: Option<OrbitFacts>,
 }
@@ -241,7 +241,7 @@ impl RunSpec {
             &self.constants,
             &self.environment,
             Adjustments {
-                announcement: None,
+                early_violation: None,
                 ..self.adjustments.clone()
             },
             options,

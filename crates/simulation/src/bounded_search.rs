@@ -15,12 +15,12 @@ use crate::{WalkContext, WalkProblem};
 const MEMORY_BYTES: u64 = 8 << 20;
 /// Bounds the time and the memory of one evaluation, in nodes and elements.
 const MAX_EVALUATION_WORK: u64 = 1 << 22;
-/// Bounds the memory of the visited states.
-const MAX_WORD_COUNT: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SearchBounds {
     pub state_count: usize,
+    /// Of the visited states together.
+    pub word_count: usize,
     /// Of all evaluations, in nodes and elements. Each generated successor counts as one node.
     pub work: u64,
 }
@@ -72,7 +72,7 @@ impl BoundedSearch {
     }
 
     fn is_within_bounds(&self, tree: &SearchTree) -> bool {
-        let max_state_count = MAX_WORD_COUNT / self.stepper.get_description().word_count;
+        let max_state_count = self.bounds.word_count / self.stepper.get_description().word_count;
         tree.count_states() <= self.bounds.state_count.min(max_state_count)
             && self.stepper.total_work + self.successor_count <= self.bounds.work
             && self.stepper.check_stop().is_ok()

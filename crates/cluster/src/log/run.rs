@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use fleetcheck_engine::{LedgerEntry, Progress};
 use fleetcheck_job::{
-    Adjustments, CHECKER_VERSION, JobError, RunResult, RunSpec, Selector, Verdict,
+    Adjustments, CHECKER_VERSION, EarlyViolation, JobError, RunResult, RunSpec, Selector, Verdict,
 };
 use fleetcheck_protocol::ClusterOptions;
 use serde::{Deserialize, Serialize};
@@ -144,9 +144,9 @@ pub struct Run {
     /// When the first epoch started, on the leader's clock.
     #[serde(default)]
     pub started_at_ms: Option<u64>,
-    /// The result, as JSON, with a violation of random walks that a client may have seen.
-    #[serde(default)]
-    pub announcement: Option<Arc<str>>,
+    /// A violation of random walks that a client may have seen.
+    #[serde(default, rename = "announcement")]
+    pub early_violation: Option<EarlyViolation>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -219,7 +219,7 @@ impl Run {
             ending: None,
             build_id: String::new(),
             started_at_ms: None,
-            announcement: None,
+            early_violation: None,
         }
     }
 
@@ -231,43 +231,45 @@ impl Run {
     /// Discards what another build has computed.
     pub(crate) fn reset_for_build(&mut self, build_id: &str) {
         Arc::make_mut(&mut self.submission).spec.adjustments = Adjustments::default();
-        self.announcement = None;
+        self.early_violation = None;
         self.ledger.clear();
         build_id.clone_into(&mut self.build_id);
     }
 
     pub(crate) fn has_verdict(&self) -> bool {
         matches!(&self.outcome, Some(Outcome::Result(result)) if result.is_conclusive())
-            || self.outcome.is_some() && self.announcement.is_some()
+            || self.find_early_verdict().is_some()
     }
 
     pub fn get_phase(&self) -> RunPhase {
         match &self.outcome {
+            _ if self.find_early_verdict().is_some() => RunPhase::Violation,
             None if self.epoch == 0 => RunPhase::Queued,
             None => RunPhase::Running,
             Some(Outcome::Result(result)) => match result.verdict {
-                Verdict::Verified if self.announcement.is_some() => RunPhase::Violation,
                 Verdict::Verified => RunPhase::Verified,
                 Verdict::Violation => RunPhase::Violation,
                 Verdict::Witness => RunPhase::Witness,
                 Verdict::Incomplete => RunPhase::Incomplete,
             },
-            Some(Outcome::Incomplete(_) | Outcome::Cancelled) if self.has_announcement() => {
-                RunPhase::Violation
-            }
             Some(Outcome::Incomplete(_)) => RunPhase::Incomplete,
             Some(Outcome::Failed(_)) => RunPhase::Failed,
             Some(Outcome::Cancelled) => RunPhase::Cancelled,
         }
     }
 
-    /// Whether random walks had found a violation when the run ended.
-    fn has_announcement(&self) -> bool {
+    /// Returns the early violation that is the verdict, because the run has ended without a violation of its
+    /// own. Workers that have restarted since it was logged need not have found it again.
+    fn find_early_verdict(&self) -> Option<EarlyViolation> {
+        match self.outcome.as_ref()? {
+            Outcome::Result(result) if result.violation.is_some() => return None,
+            Outcome::Failed(_) => return None,
+            _ => {}
+        }
         let progress = self.ending.as_ref().and_then(|it| it.progress.as_deref());
-        let walks = progress.and_then(|progress| progress.walks.as_ref());
-        walks.is_some_and(|walks| walks.violation.is_some())
-            || self.announcement.is_some()
-            || self.submission.spec.adjustments.announcement.is_some()
+        (progress.and_then(|progress| EarlyViolation::from_progress(progress.walks.as_ref()?)))
+            .or_else(|| self.early_violation.clone())
+            .or_else(|| self.submission.spec.adjustments.early_violation.clone())
     }
 
     /// Returns the saved result. Without one, returns an incomplete result that is not saved.
@@ -299,8 +301,8 @@ impl Run {
             ..
         } = &*self.submission;
         let mut spec = Cow::Borrowed(spec);
-        if self.announcement.is_some() {
-            spec.to_mut().adjustments.announcement = self.announcement.clone();
+        if self.early_violation.is_some() {
+            spec.to_mut().adjustments.early_violation = self.early_violation.clone();
         }
         let spec = &*spec;
         // Earlier versions did not log when a run ended.
@@ -320,16 +322,13 @@ impl Run {
             },
         };
         let mut result = match &self.outcome {
-            // Workers that have restarted since, as for an upgrade, need not find it again.
-            Some(Outcome::Result(result)) if result.verdict == Verdict::Verified => {
-                RunResult::clone(result).adopt_walks(self.announcement.as_ref())
-            }
             Some(Outcome::Result(result)) => RunResult::clone(result),
             Some(Outcome::Failed(error)) => return Err(error.clone()),
             Some(Outcome::Incomplete(reason)) => create_incomplete(reason),
             Some(Outcome::Cancelled) => create_incomplete("the run was cancelled"),
             None => create_incomplete(&format!("the run is {}", self.get_phase())),
         };
+        result = result.adopt_walks(self.find_early_verdict().map(|it| it.to_result()));
         decompress_schedule(&mut result).map_err(|error| {
             JobError::Internal(format!("cannot decompress the saved schedule: {error}"))
         })?;
@@ -432,19 +431,26 @@ mod tests {
     }
 
     #[test]
-    fn a_logged_violation_replaces_the_verdict_verified() {
+    fn a_logged_violation_replaces_a_result_without_one() {
         let spec = RunSpec::new("model.m", "");
         let create_result = |verdict| RunResult {
             verdict,
+            is_in_doubt: verdict == Verdict::Incomplete,
+            violation: (verdict == Verdict::Violation).then(Default::default),
             ..RunResult::create_incomplete(&spec, &[], "")
         };
-        let announcement = serde_json::to_string(&create_result(Verdict::Violation)).unwrap();
-        let run = Run {
-            outcome: Some(Outcome::Result(create_result(Verdict::Verified).into())),
-            announcement: Some(announcement.into()),
-            ..Run::new(1, Submission::new(spec).into())
-        };
-        assert_eq!(run.get_phase(), RunPhase::Violation);
-        assert_eq!(run.get_result().unwrap().verdict, Verdict::Violation);
+        for verdict in [Verdict::Verified, Verdict::Incomplete] {
+            let run = Run {
+                outcome: Some(Outcome::Result(create_result(verdict).into())),
+                ..Run::new(1, Submission::new(spec.clone()).into())
+            };
+            // The form in which version 0.3.0 stored it.
+            let mut json = serde_json::to_value(run).unwrap();
+            let violation = serde_json::to_string(&create_result(Verdict::Violation)).unwrap();
+            json["announcement"] = violation.into();
+            let run: Run = serde_json::from_value(json).unwrap();
+            assert_eq!(run.get_phase(), RunPhase::Violation);
+            assert_eq!(run.get_result().unwrap().verdict, Verdict::Violation);
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use fleetcheck_engine::{LedgerEntry, LedgerUpdate};
-use fleetcheck_job::JobError;
+use fleetcheck_job::{EarlyViolation, JobError};
 use serde::{Deserialize, Serialize};
 
 use super::deletion::Tombstones;
@@ -66,10 +66,10 @@ pub enum Command {
     },
     /// Every run must have ended.
     DeleteRuns(RunIdSet),
-    /// Sets [`Run::announcement`], unless the run has one.
+    /// Sets [`Run::early_violation`], unless the run has one.
     AnnounceViolation {
         run: RunId,
-        result: Arc<str>,
+        result: EarlyViolation,
     },
     /// Discards what builds other than `build_id` computed for the runs that have not ended.
     ResetRuns {
@@ -250,7 +250,7 @@ impl LogState {
             Command::Cancel { run, .. } => (run, Some(Outcome::Cancelled)),
             Command::AnnounceViolation { run, result } => {
                 let index = self.find_index(run)?;
-                (Arc::make_mut(&mut self.queue[index]).announcement).get_or_insert(result);
+                (Arc::make_mut(&mut self.queue[index]).early_violation).get_or_insert(result);
                 (run, None)
             }
             Command::StartEpoch {
@@ -414,7 +414,7 @@ fn apply_ledger_update(
 
 #[cfg(test)]
 mod tests {
-    use fleetcheck_job::RunSpec;
+    use fleetcheck_job::{RunResult, RunSpec};
 
     use super::*;
 
@@ -550,7 +550,10 @@ mod tests {
             .spec
             .adjustments
             .orbit_count = Some(3003);
-        run.announcement = Some("{}".into());
+        run.early_violation = EarlyViolation::from_result(RunResult {
+            violation: Some(Default::default()),
+            ..RunResult::create_incomplete(&run.submission.spec, &[], "")
+        });
         let expected = state.clone();
         reset_runs(&mut state, "");
         assert_eq!(state, expected);
@@ -558,7 +561,7 @@ mod tests {
         reset_runs(&mut state, "fixed");
         let run = &state.queue[0];
         assert_eq!(run.submission, submission);
-        assert!(run.announcement.is_none() && run.ledger.is_empty());
+        assert!(run.early_violation.is_none() && run.ledger.is_empty());
         assert!(!run.has_other_build("fixed"));
     }
 

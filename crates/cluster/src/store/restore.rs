@@ -34,7 +34,8 @@ impl Store {
         copies.retain(|run| run.submission.is_same_submission(&source.submission));
         let is_equal = |run: &&Run| {
             source.outcome.is_none()
-                || (&run.outcome, &run.announcement) == (&source.outcome, &source.announcement)
+                || (&run.outcome, &run.early_violation)
+                    == (&source.outcome, &source.early_violation)
         };
         let is_completed = |run: &&Run| run.outcome.is_none() && source.has_verdict();
         let (action, copy) = match (

@@ -44,7 +44,7 @@ pub struct ProgressDisplay {
     start_time: Instant,
     last_update_time: Instant,
     history: ProgressHistory,
-    has_announced: bool,
+    has_shown_violation: bool,
     has_shown_causes: bool,
     shown_doubts: BTreeSet<String>,
 }
@@ -61,7 +61,7 @@ impl ProgressDisplay {
             start_time,
             last_update_time: start_time,
             history: ProgressHistory::default(),
-            has_announced: false,
+            has_shown_violation: false,
             has_shown_causes: false,
             shown_doubts: BTreeSet::new(),
         }
@@ -84,8 +84,8 @@ impl ProgressDisplay {
         if let Some(violation) = (progress.walks.as_ref()).and_then(|it| it.violation.as_deref()) {
             tracing::debug!(violation, "the random walks have a violation");
         }
-        if let Some(violation) = get_announcement(progress)
-            && !std::mem::replace(&mut self.has_announced, true)
+        if let Some(violation) = get_early_violation(progress)
+            && !std::mem::replace(&mut self.has_shown_violation, true)
         {
             let continuation = match progress.phase.as_str() {
                 "simulating" => "The run is shrinking its schedule",
@@ -208,7 +208,7 @@ pub fn get_simulation_progress(progress: &Progress) -> Option<&WalkProgress> {
         .filter(|it| it.violation.is_none())
 }
 
-pub fn get_announcement(progress: &Progress) -> Option<&str> {
+pub fn get_early_violation(progress: &Progress) -> Option<&str> {
     progress.walks.as_ref()?.violation.as_deref()
 }
 
@@ -219,7 +219,7 @@ pub fn get_causes(progress: &Progress) -> &[String] {
 
 /// Formats what a run has found so far.
 pub fn format_finding(progress: &Progress) -> Option<String> {
-    match get_announcement(progress) {
+    match get_early_violation(progress) {
         Some(violation) => Some(format!("a random walk shows that {violation}")),
         None if progress.has_counterexample => Some("possible counterexample".to_owned()),
         None => (progress.is_safety_complete).then(|| "safety holds".to_owned()),

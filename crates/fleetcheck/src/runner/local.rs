@@ -9,8 +9,8 @@ use fleetcheck_engine::{
     EngineError, LedgerEntry, MemoryPool, Participant, Resources, extend_time_slice, run_alone,
 };
 use fleetcheck_job::{
-    Execution, JobError, MODEL_STACK_BYTES, RunResult, RunSpec, get_default_memory_limit,
-    get_default_thread_count,
+    EarlyViolation, Execution, JobError, MODEL_STACK_BYTES, RunResult, RunSpec,
+    get_default_memory_limit, get_default_thread_count,
 };
 
 use super::directory::{Attempt, RunDirectory};
@@ -37,8 +37,8 @@ pub fn search_locally(
     let job = match fleetcheck_job::prepare_until(spec, &stop_flag) {
         Err(JobError::Stopped) => {
             let result = RunResult::create_incomplete(spec, &[], describe_stop());
-            let announcement = spec.adjustments.announcement.as_ref();
-            let mut result = result.adopt_walks(announcement);
+            let early_violation = spec.adjustments.early_violation.as_ref();
+            let mut result = result.adopt_walks(early_violation.map(EarlyViolation::to_result));
             result.restore_trace(spec)?;
             return Ok(Attempt::from(result));
         }
@@ -78,7 +78,7 @@ pub fn search_locally(
             false => Attempt::Resumable(result),
         });
     };
-    let mut result = result.adopt_walks(Some(&walks.result));
+    let mut result = result.adopt_walks(RunResult::from_walk_progress(&walks));
     result.restore_trace(spec)?;
     Ok(match stop.will_resume() {
         true => Attempt::Resumable(result),

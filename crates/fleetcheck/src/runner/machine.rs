@@ -62,7 +62,9 @@ fn search_with_restarts(
     stop: &StopCondition,
 ) -> Result<Attempt> {
     if let Some(mut stored) = directory.load_adjustments() {
-        stored.announcement = stored.announcement.or(spec.adjustments.announcement.take());
+        stored.early_violation = stored
+            .early_violation
+            .or(spec.adjustments.early_violation.take());
         spec.adjustments = stored;
     }
     loop {

@@ -67,7 +67,7 @@ impl Runner {
     /// Executes a run. The result is saved unless it is incomplete, or a time slice ended the run.
     pub fn execute_run(&mut self, spec: &RunSpec, stop: &StopCondition) -> Result<RunResult> {
         if let Some(reason) = stop.get_reason()
-            && spec.adjustments.announcement.is_none()
+            && spec.adjustments.early_violation.is_none()
         {
             return Ok(RunResult::create_incomplete(spec, &[], reason.to_string()));
         }

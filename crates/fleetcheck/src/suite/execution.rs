@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use fleetcheck_cluster::client::ClientError;
-use fleetcheck_job::{MODEL_STACK_BYTES, RunResult, RunSpec, get_default_thread_count};
+use fleetcheck_job::{
+    EarlyViolation, MODEL_STACK_BYTES, RunResult, RunSpec, get_default_thread_count,
+};
 
 use super::{Case, CaseReport, CaseStatus};
 use crate::arguments::{ResourceArguments, TargetArguments};
@@ -140,8 +142,8 @@ fn continue_case(
     stop: &StopCondition,
 ) -> CaseReport {
     let mut spec = case.create_spec();
-    let walks = (slice_report.result.clone()).filter(|result| result.violation.is_some());
-    spec.adjustments.announcement = walks.map(|result| result.into_walk_progress().result);
+    spec.adjustments.early_violation =
+        (slice_report.result.clone()).and_then(EarlyViolation::from_result);
     let mut report = execute_case(runner, case, &spec, stop);
     report.duration += slice_report.duration;
     let measure_progress = |result: &RunResult| {

@@ -16,7 +16,7 @@ use fleetcheck_simulation::{
     shrink_counterexample,
 };
 
-use super::{Announcement, compute_max_depth, create_thread_builder};
+use super::{EarlyViolationSlot, compute_max_depth, create_thread_builder};
 use crate::simulation::select_violation;
 use crate::stop::run_until_stopped;
 use crate::{Job, JobError, RunResult};
@@ -57,7 +57,7 @@ struct Quota {
 pub(super) struct RequiredWalks {
     /// Its stop flag ends only the walks.
     job: Job,
-    announcement: Arc<Announcement>,
+    early_violation: Arc<EarlyViolationSlot>,
     quota: Mutex<Quota>,
     quota_changed: Condvar,
     /// Set by the thread that runs the walks, when they end.
@@ -65,13 +65,13 @@ pub(super) struct RequiredWalks {
 }
 
 impl RequiredWalks {
-    pub fn start(job: &Job, announcement: &Arc<Announcement>) -> Arc<Self> {
+    pub fn start(job: &Job, early_violation: &Arc<EarlyViolationSlot>) -> Arc<Self> {
         let walks = Arc::new(Self {
             job: Job {
                 stop: StopFlag::default(),
                 ..job.clone()
             },
-            announcement: announcement.clone(),
+            early_violation: early_violation.clone(),
             quota: Mutex::default(),
             quota_changed: Condvar::new(),
             outcome: OnceLock::new(),
@@ -185,12 +185,12 @@ impl RequiredWalks {
                 continue;
             };
             drop(sequence);
-            self.announcement.announce_unshrunk(unshrunk.clone());
+            self.early_violation.store_unshrunk(unshrunk.clone());
             let shortest = RefCell::new(path.clone());
             let store_path = |it: &Counterexample| shortest.borrow_mut().clone_from(it);
             let shrunk = shrink_counterexample(problem, &context, path.clone(), &store_path);
             let result = confirm_or_cut(&shrunk.unwrap_or_else(|_| shortest.into_inner()))?;
-            (self.announcement).announce_final(result.unwrap_or(unshrunk));
+            (self.early_violation).store_final(result.unwrap_or(unshrunk));
             break;
         }
         Ok(())

@@ -12,7 +12,7 @@ use crate::dashboard::monitor::{ListedRun, Monitor};
 use crate::output::facts::Fact;
 use crate::output::html::render_facts;
 use crate::progress::{
-    ProgressHistory, Sample, format_duration, format_finding, format_forecast, get_announcement,
+    ProgressHistory, Sample, format_duration, format_finding, format_forecast, get_early_violation,
     get_simulation_progress, list_execution_details,
 };
 
@@ -30,7 +30,7 @@ pub fn render_progress(run: &ListedRun, monitor: &Monitor, live: &LiveStatus) ->
         return html! { p { "Its workers have not reported progress yet." } };
     };
     html! {
-        @if let Some(violation) = get_announcement(&status.progress) {
+        @if let Some(violation) = get_early_violation(&status.progress) {
             p.failure { b { "A random walk found a violation: " (violation) } }
         }
         @if run.summary.states > status.progress.state_count {
@@ -62,7 +62,7 @@ fn list_search_facts(run: &RunStatus, history: &ProgressHistory) -> Vec<Fact> {
     let rate = history.compute_rate();
     let rate = rate.map(|rate| format!("{} states per second", HumanCount(rate)));
     let finding = format_finding(progress).unwrap_or_else(|| "no violation".to_owned());
-    let finding = get_announcement(progress).is_none().then_some(finding);
+    let finding = get_early_violation(progress).is_none().then_some(finding);
     vec![
         ("phase", vec![progress.phase.clone()]),
         ("time", vec![format_duration(run.elapsed.as_secs_f64())]),

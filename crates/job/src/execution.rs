@@ -9,7 +9,7 @@ use fleetcheck_engine::{
 };
 use fleetcheck_simulation::{Simulation, WalkProblem};
 
-use crate::background_walks::BackgroundWalks;
+use crate::side_searches::background_walks::BackgroundWalks;
 use crate::{Doubt, EarlyViolation, Job, JobError, RunResult, Verdict};
 
 pub struct Execution {

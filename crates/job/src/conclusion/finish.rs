@@ -9,10 +9,10 @@ use fleetcheck_model::Instance;
 use itertools::Either::{Left, Right};
 use itertools::Itertools;
 
-use crate::counterexample::Confirmation;
-use crate::result::{compute_depth, format_digest};
-use crate::sources::add_sources;
-use crate::spec::OrbitFacts;
+use crate::conclusion::counterexample::Confirmation;
+use crate::conclusion::sources::add_sources;
+use crate::records::result::{compute_depth, format_digest};
+use crate::records::spec::OrbitFacts;
 use crate::{
     Adjustments, Binding, Job, JobError, PropertyKind, RuleCoverage, RunResult, UncheckedProperty,
     Verdict, Violation,

@@ -9,8 +9,8 @@ use fleetcheck_frontend::{
 use fleetcheck_model::PropertyKind;
 use fleetcheck_reduction::{Permutation, ScalarsetGroup};
 
+use crate::conclusion::sources::{add_sources, split_lines};
 use crate::replay::{get_confirmation_limit, get_interpreter_limit};
-use crate::sources::{add_sources, split_lines};
 use crate::{Job, JobError, Violation};
 
 /// The permutations drawn to expose a failure. One behind `d` nested quantifiers over `n` values

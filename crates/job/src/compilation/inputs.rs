@@ -6,7 +6,7 @@ use fleetcheck_frontend::{DoubtName, StopFlag};
 use fleetcheck_tla::{TlaError, list_environment_names, read_constants};
 use sha2::{Digest, Sha256};
 
-use crate::language::LoadedModel;
+use crate::compilation::language::LoadedModel;
 use crate::stop::run_until_stopped;
 use crate::{JobError, RunResult, RunSpec};
 

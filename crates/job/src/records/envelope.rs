@@ -7,7 +7,8 @@ use std::marker::PhantomData;
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 
-use crate::{Adjustments, LivenessKind, PropertyKind, RunResult, RunSpec, version1};
+use super::version1;
+use crate::{Adjustments, LivenessKind, PropertyKind, RunResult, RunSpec};
 
 /// Version 1 began with its `format_version`, which was 1.
 const JSON_TAG: u32 = 2;

@@ -14,8 +14,8 @@ use itertools::Itertools;
 use rustix::time::{ClockId, clock_gettime};
 
 use self::watchdog::Watchdog;
-use crate::compile::Compiled;
-use crate::language::{BoxedOracle, LoadedModel};
+use crate::compilation::compile::Compiled;
+use crate::compilation::language::{BoxedOracle, LoadedModel};
 
 /// The interpreter is about 50 times slower than compiled code, and may take 2% of the time.
 const COST_FACTOR: u32 = 2_500;

@@ -8,7 +8,7 @@ use fleetcheck_engine::SetModelFactory;
 use fleetcheck_frontend::{SetLayout, StopFlag};
 use fleetcheck_model::Throttle;
 
-use crate::compile::{Compiled, compile_model};
+use crate::compilation::compile::{Compiled, compile_model};
 use crate::{Job, JobError};
 
 /// The states that a flat search finds before it tries sets, by [`SetLayout`].

@@ -11,7 +11,7 @@ use fleetcheck_frontend::{
 use fleetcheck_model::{FailureId, Model, Outcome, PropertyKind, Symmetry, Throttle};
 use fleetcheck_reduction::{GuardedStubbornSets, ScalarsetGroup, StubbornError};
 
-use crate::settings::Settings;
+use crate::compilation::settings::Settings;
 use crate::{JobError, PartialOrderReduction, RunOptions, RunSpec, get_default_thread_count};
 
 pub struct Compiled {

@@ -8,9 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use fleetcheck_model::QueryKind;
 use fleetcheck_simulation::{BoundedSearch, SearchBounds, SearchOutcome, WalkOptions};
 
-use crate::counterexample::Confirmation;
+use crate::conclusion::counterexample::Confirmation;
+use crate::conclusion::simulation::{HIDDEN_VIOLATION_WARNING, select_violation};
 use crate::job::create_job;
-use crate::simulation::{HIDDEN_VIOLATION_WARNING, select_violation};
 use crate::{Adjustments, Doubt, DoubtName, Job, JobError, RunResult, Verdict};
 
 /// For a run that is verified if the search stays undecided.

@@ -3,7 +3,7 @@
 use fleetcheck_frontend::{Oracle, Outline, SourceModel, Sources, StopFlag};
 use fleetcheck_tla::frontend::CheckedSpecification;
 
-use crate::tla::TlaSource;
+use crate::compilation::tla::TlaSource;
 use crate::{JobError, RunSpec, check_format_version};
 
 impl RunSpec {

@@ -11,8 +11,8 @@ use fleetcheck_frontend::{
 use fleetcheck_model::Instance;
 use fleetcheck_model::ir::{Base, Command, Condition, Expr, Location, Operator, Program};
 
-use crate::compile::Compiled;
-use crate::replay_search::run_search;
+use crate::compilation::compile::Compiled;
+use crate::replay::search::run_search;
 use crate::stop::run_until_stopped;
 use crate::{ReplayLimits, RunSpec, get_default_thread_count};
 

@@ -17,7 +17,7 @@ use fleetcheck_simulation::{
 };
 
 use super::{EarlyViolationSlot, compute_max_depth, create_thread_builder};
-use crate::simulation::select_violation;
+use crate::conclusion::simulation::select_violation;
 use crate::stop::run_until_stopped;
 use crate::{Job, JobError, RunResult};
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use fleetcheck_engine::{MemoryPool, measure_anonymous_bytes};
 use fleetcheck_frontend::{Outline, Schedule, StopFlag};
 
-use crate::language::LoadedModel;
+use crate::compilation::language::LoadedModel;
 use crate::{JobError, RunResult, RunSpec, Violation, get_default_memory_limit};
 
 /// Adds, for the line of `violation` and of each step, the declarations that start on it, or else

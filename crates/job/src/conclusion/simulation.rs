@@ -12,7 +12,7 @@ use fleetcheck_simulation::{
 use fleetcheck_tla::INTEGER_OVERFLOW_MESSAGE;
 use serde::{Deserialize, Serialize};
 
-use crate::counterexample::Confirmation;
+use crate::conclusion::counterexample::Confirmation;
 use crate::{
     Adjustments, Job, JobError, MODEL_STACK_BYTES, PropertyKind, RunResult, UncheckedProperty,
     Verdict, Violation,

@@ -1,5 +1,8 @@
 //! Replays a schedule file, or the log of a real system, on a model.
 
+mod region;
+mod search;
+
 use std::io::Read;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,11 +14,11 @@ use fleetcheck_frontend::{
     ValidationOptions, ValidationReport,
 };
 
-use crate::language::LoadedModel;
-use crate::region::RegionSearch;
-use crate::replay_search::exclude_violation;
-use crate::settings::Settings;
-use crate::sources::add_sources;
+use self::region::RegionSearch;
+use self::search::exclude_violation;
+use crate::compilation::language::LoadedModel;
+use crate::compilation::settings::Settings;
+use crate::conclusion::sources::add_sources;
 use crate::{JobError, RunOptions, RunSpec, get_default_memory_limit};
 
 /// The states that the interpreter explores for a "stays possible" property.

@@ -5,7 +5,7 @@ use fleetcheck_frontend::{Form, Outline};
 use itertools::Either::{Left, Right};
 use itertools::Itertools;
 
-use crate::language::LoadedModel;
+use crate::compilation::language::LoadedModel;
 use crate::{
     AssumedFairness, CheckedProperty, JobError, LivenessKind, PartialOrderReduction, PropertyKind,
     RunOptions, RunSpec, UncheckedProperty, Violation,

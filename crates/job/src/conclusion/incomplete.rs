@@ -11,9 +11,9 @@ use fleetcheck_engine::{
 use fleetcheck_frontend::{Doubt, StopFlag};
 use itertools::Itertools;
 
+use crate::compilation::language::LoadedModel;
+use crate::compilation::settings::Settings;
 use crate::job::{describe_model, parse_spec};
-use crate::language::LoadedModel;
-use crate::settings::Settings;
 use crate::{Job, PropertyKind, RunResult, RunSpec, UncheckedProperty};
 
 const MAX_PARSING_BYTES: u64 = 32 << 20;

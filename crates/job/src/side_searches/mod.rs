@@ -1,0 +1,5 @@
+//! The searches that accompany that of the engine: before it, beside it and after it.
+
+pub(crate) mod background_walks;
+pub(crate) mod prefix_search;
+pub(crate) mod settling;

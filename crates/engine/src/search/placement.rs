@@ -270,12 +270,15 @@ mod tests {
 
     #[test]
     fn any_number_of_losses_keeps_healthy_shards_in_a_bounded_map() {
-        for (member_count, loss_count, max_shard_count) in [(8, 2000, 2048), (600, 100, 32_768)] {
+        // The members with equal remainders are lost together.
+        for (member_count, modulus, loss_count, max_shard_count) in
+            [(8, 8, 2000, 2048), (600, 100, 200, 32_768)]
+        {
             let (mut map, mut random) = (create_map(member_count), fastrand::Rng::with_seed(1));
             for _ in 0..loss_count {
-                let lost_member = random.u32(..member_count as u32);
+                let remainder = random.u32(..modulus);
                 (map, _) = lose_members(&map, member_count, GapPolicy::ShareEvenly, |owner| {
-                    owner == lost_member
+                    owner % modulus == remainder
                 });
                 assert!(
                     map.shards.len() <= max_shard_count,

@@ -2,14 +2,14 @@
 
 use std::fs;
 
-use fleetcheck_engine::{Hook, Problem, Space, Tuning};
+use fleetcheck_engine::{Hook, Participant, Problem, Space, Tuning};
 use fleetcheck_testkit::members::models::{FAILING_LIVENESS, create_counters, create_problem};
 use fleetcheck_testkit::members::{Cluster, search_alone};
 
 use crate::disk_tests::{DAMAGES, damage_files, resume_search, save_levels};
 use crate::loss_tests::lose_members_in_every_round;
 
-/// 2^18 states of 7 words, of which each depends on one counter.
+/// 2^18 states of 6 words, of which each depends on one counter.
 const WIDE_COUNTERS: &str = "
     var cells: array [0 .. 5] of record counter: 0 .. 7; values: array [0 .. 2] of 0 .. 1000000; end;
     startstate clear cells; end;
@@ -82,7 +82,7 @@ fn damaged_partitions_are_recomputed() {
 }
 
 #[test]
-fn a_joining_member_stores_states_as_compactly_as_its_peer() {
+fn a_joining_member_compresses_the_states_that_it_receives() {
     let mut problem = create_problem(WIDE_COUNTERS, Tuning::default());
     problem.tuning = Tuning {
         space: Some(Space::Flat),
@@ -97,16 +97,16 @@ fn a_joining_member_stores_states_as_compactly_as_its_peer() {
     cluster.add_member(|_| {});
     cluster.run_until(|cluster| cluster.get_phase() == "rebalancing");
     cluster.run_until(|cluster| cluster.get_phase() != "rebalancing");
-    let [peer_bytes, joiner_bytes] = [0, 2].map(|member| {
-        let paths = cluster.list_files(member, ".table");
-        paths
-            .iter()
-            .map(|path| fs::metadata(path).unwrap().len())
-            .sum::<u64>()
-    });
+    let paths = cluster.list_files(2, ".table");
+    let table_bytes: u64 = paths
+        .iter()
+        .map(|path| fs::metadata(path).unwrap().len())
+        .sum();
+    let state_count = cluster.members[2].engine.get_progress().owned_state_count as u64;
+    // An uncompressed state takes 48 bytes.
     assert!(
-        (1..2 * peer_bytes).contains(&joiner_bytes),
-        "{joiner_bytes} and {peer_bytes} bytes"
+        (1..16 * state_count).contains(&table_bytes),
+        "{table_bytes} bytes for {state_count} states"
     );
     cluster.expect_result(&search_alone(&problem));
 }

@@ -196,7 +196,7 @@ impl Session {
         let mut probes = FuturesUnordered::new();
         let mut ticks = interval(PROBE_INTERVAL);
         let silent_leader = &mut self.silent_leader;
-        let mut is_reporting = false;
+        let (mut is_reporting, mut has_seen_log) = (false, false);
         let connection = loop {
             let addresses: Vec<String> = tokio::select! {
                 _ = ticks.tick() => (&mut candidates).take(PROBES_PER_INTERVAL).cloned().collect(),
@@ -212,6 +212,7 @@ impl Session {
                     match result {
                         Ok((connection, Response::IsLeader)) => break connection,
                         Ok((_, Response::NotLeader { leader_address })) => {
+                            has_seen_log = true;
                             self.detail = Some(format!("{address} is up, but does not lead"));
                             if let Some(named) = &leader_address {
                                 silent_leader.take_if(|(leader, _)| leader != named);
@@ -219,6 +220,7 @@ impl Session {
                             }
                             leader_address.into_iter().collect()
                         }
+                        Ok(_) if has_seen_log => Vec::new(),
                         Ok(_) => {
                             self.detail = Some(describe_missing_log(&address, may_bootstrap));
                             Vec::new()

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use openraft::LogIdOptionExt;
@@ -14,13 +15,16 @@ use super::term::LogId;
 use crate::NodeId;
 use crate::store::{ENTRIES, ForeignLog, LogCopy, Store, decode_row, write_record};
 
-/// Holds the [`Description`] in the current log, so that only the first start reads the legacy log.
+/// Holds the [`Description`] in the current log, so that not every start reads the legacy log.
 const DESCRIPTION_RECORD: &str = "legacy_log";
 /// An earlier release kept such a file until it had imported `log.outdated-SUFFIX.redb`.
 const IMPORT_MARKER_PREFIX: &str = "import-pending-";
+const SCRATCH_DIRECTORY_NAME: &str = "log-copy";
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Description {
+    /// It changes if the operator goes back to the earlier release.
+    modified_at: SystemTime,
     summary: LogSummary,
     /// The generation and the nodes of the last membership.
     generation: Vec<u64>,
@@ -40,17 +44,19 @@ impl LegacyLog {
         if !path.try_exists()? {
             return Ok(None);
         }
-        let description = match store.read_record(DESCRIPTION_RECORD)? {
+        let modified_at = path.metadata()?.modified()?;
+        let recorded: Option<Description> = store.read_record(DESCRIPTION_RECORD)?;
+        let description = match recorded.filter(|it| it.modified_at == modified_at) {
             Some(description) => description,
             None => {
-                let copy = LogCopy::open(path, &path.with_file_name("."))?;
+                let copy = copy_log(path)?;
                 let message = format!(
                     "{} belongs to {}, not to {owner}",
                     path.display(),
                     copy.owner
                 );
                 ensure!(copy.owner == owner, ForeignLog(message));
-                let description = describe_log(copy.get_store())?;
+                let description = describe_log(copy.get_store(), modified_at)?;
                 store.write(Durability::Immediate, |transaction| {
                     write_record(transaction, DESCRIPTION_RECORD, &description)
                 })?;
@@ -84,14 +90,26 @@ impl LegacyLog {
 
     /// Returns the files that may hold runs which the log with the history `migrated` lacks.
     pub fn list_unrestored_logs(&self, migrated: &History) -> Vec<String> {
-        let has_forked = !self.description.summary.is_committed_in(migrated);
-        let paths = (has_forked.then_some(&self.path).into_iter()).chain(&self.pending_imports);
+        // A log knows only some of its commits.
+        let own = &self.description.summary.history;
+        let has_other_entries =
+            own.find_common_length(migrated) < own.get_last_log_id().next_index();
+        let paths =
+            (has_other_entries.then_some(&self.path).into_iter()).chain(&self.pending_imports);
         let paths = paths.filter(|path| path.exists());
         paths.map(|path| path.display().to_string()).collect()
     }
 }
 
-fn describe_log(store: &Store) -> Result<Description> {
+/// Reads the log at `path` through a temporary copy beside it, and removes the copy that a crash has left.
+pub fn copy_log(path: &Path) -> Result<LogCopy> {
+    let directory = path.with_file_name(SCRATCH_DIRECTORY_NAME);
+    _ = std::fs::remove_dir_all(&directory);
+    std::fs::create_dir_all(&directory)?;
+    LogCopy::open(path, &directory)
+}
+
+fn describe_log(store: &Store, modified_at: SystemTime) -> Result<Description> {
     let (meta, applied): (SnapshotMeta, Applied) =
         store.read_record("snapshot")?.unwrap_or_default();
     let (mut history, mut membership) = (applied.history, meta.last_membership.membership);
@@ -110,6 +128,7 @@ fn describe_log(store: &Store) -> Result<Description> {
     // Log formats 1 and 2 have no such record.
     let committed_length = store.read_record("committed_length")?.unwrap_or(0);
     Ok(Description {
+        modified_at,
         summary: LogSummary {
             history,
             committed_length: snapshot_length.max(committed_length),

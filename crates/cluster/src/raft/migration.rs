@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::history::LogSummary;
+use super::legacy_log::copy_log;
 use super::member_status::list_members;
 use super::messages::{Reply, Request};
 use super::quorum::{RECOVERY_GRACE, get_max_failed_count};
@@ -19,7 +20,6 @@ use super::replica::Replica;
 use super::types::Payload;
 use crate::NodeId;
 use crate::config::{ClusterConfig, Role};
-use crate::store::LogCopy;
 
 /// The number of commands that are proposed at a time. Each holds one run.
 const PIPELINE_DEPTH: usize = 16;
@@ -29,13 +29,10 @@ type Summaries = BTreeMap<NodeId, Option<LogSummary>>;
 
 /// Migrates whenever this member leads, until the migration is complete. Returns only on failure.
 pub async fn migrate_log(replica: &Replica) -> anyhow::Error {
-    let mut apply_progress = replica.raft.watch_apply_progress();
     while replica.is_migration_pending() {
-        if !replica.has_applied_own_entry() {
-            _ = apply_progress.changed().await;
-            continue;
-        }
-        if let Err(error) = attempt_migration(replica).await {
+        if replica.has_applied_own_entry()
+            && let Err(error) = attempt_migration(replica).await
+        {
             return error.context("cannot migrate the log of the earlier release");
         }
         sleep(replica.timing.heartbeat).await;
@@ -134,7 +131,7 @@ async fn propose_runs(replica: &Replica) -> Result<bool> {
     let build_id = replica.builds.get_build_id().to_owned();
     let (sender, mut receiver) = mpsc::channel(1);
     let reader = tokio::task::spawn_blocking(move || -> Result<()> {
-        for command in LogCopy::open(&path, &path.with_file_name("."))?.into_migration(&build_id) {
+        for command in copy_log(&path)?.into_migration(&build_id) {
             if sender.blocking_send(command?).is_err() {
                 break;
             }

@@ -1,7 +1,8 @@
 //! Decides from the answers to a poll whether a member starts an election, and of which kind.
 //!
-//! A poll does the work of Raft's pre-vote. Its answers promise nothing, so no safety argument rests on
-//! the logs that they describe.
+//! A poll does the work of Raft's pre-vote, and its answers promise nothing. But once a grace period lets
+//! missing members count as failed, safety needs two things of it: a candidate defers to any longer log
+//! that answers, and takes a term above that of every answer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

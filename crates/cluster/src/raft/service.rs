@@ -207,7 +207,10 @@ impl LogService {
             }
             Request::Vote(request) => self.answer_vote(request, admission).await?,
             Request::TransferLeader(request) if self.replica.is_confirmed() => {
-                self.replica.transport.begin_candidacy(None);
+                // A delayed request must not end a later candidacy or leadership.
+                if self.replica.read_vote().await? == *request.from_leader() {
+                    self.replica.transport.begin_candidacy(None);
+                }
                 _ = self
                     .replica
                     .raft

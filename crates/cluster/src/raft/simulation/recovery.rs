@@ -107,15 +107,21 @@ fn an_entry_that_is_committed_between_two_answers_of_a_poll_is_kept() {
 /// The voter has forgotten its vote, so the votes never existed at one time.
 #[test]
 fn the_vote_of_an_incarnation_that_has_ended_does_not_count() {
-    check_seeds(4, |seed, _| {
+    let statistics = check_seeds(4, |seed, statistics| {
         let (mut world, old_logs) = World::create_with_old_logs(seed);
         world.restart_all_nodes();
         let candidate = world.wait_for_member(|member| get_state(member) == ServerState::Candidate);
         let (node, term) = (candidate.replica.node_id, candidate.replica.get_term());
         let (voter, late_voter) = ((node + 1) % 3, (node + 2) % 3);
         world.hold_link(node, late_voter);
-        world.wait_until(|world| world.get_member(voter).replica.get_term() == term);
-        world.advance_time(Duration::from_millis(200));
+        world.advance_time(Duration::from_millis(300));
+        // The late voter may have answered before its link was held.
+        if [voter, late_voter].map(|node| world.get_member(node).replica.get_term() == term)
+            != [true, false]
+        {
+            return;
+        }
+        statistics.count_case("one vote");
         world.restart_node(voter, old_logs[voter as usize].clone());
         world.release_link(node, late_voter);
         world.wait_until(|_| {
@@ -125,6 +131,28 @@ fn the_vote_of_an_incarnation_that_has_ended_does_not_count() {
         });
         world.resume_clients();
     });
+    statistics.assert_cases_occur(&["one vote"]);
+}
+
+/// A member with an old disk may have voted in any term that another member has seen.
+#[test]
+fn the_term_of_a_recovery_exceeds_that_of_every_answer() {
+    let (mut world, _) = World::create_with_old_logs(0);
+    let old_logs = world.copy_logs();
+    // Node 2 alone raises its term, and keeps its log.
+    (0..2).for_each(|node| world.crash_node(node));
+    world.advance_time(Duration::from_secs(10));
+    let member = world.get_member(2);
+    world.simulation.client("voter", async move {
+        member.replica.abandon_term(50.into()).await;
+        Ok(())
+    });
+    world.advance_time(Duration::from_secs(1));
+    world.restart_node(2, world.copy_log(2));
+    (0..2).for_each(|node| world.restart_node(node, old_logs[node as usize].clone()));
+    let candidate = world.wait_for_member(|member| get_state(member) == ServerState::Candidate);
+    assert_ne!(candidate.replica.node_id, 2);
+    assert_eq!(candidate.replica.get_term().get_counter(), 51);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 # Members that restart with a wiped or old disk
 
+Admission still works as described here. [The replicated log](replicated-log.md) replaced the recovery by a poll, and generations.
+
 ## Problem
 
 Raft assumes that a disk never loses a write. Take five voters, with a result stored on A, B and C.

@@ -83,7 +83,7 @@ That is an extrapolation.
 
 The wide set with relays is the default. It costs the leader the same messages as five voters whose
 workers learn the leader from the log, and about 1.5 times their commit latency.
-`--voters coordinators` keeps the narrow set.
+`--voters coordinators` kept the narrow set, until [the members became fixed](replicated-log.md#members).
 
 ## openraft's pre-vote
 

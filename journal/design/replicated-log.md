@@ -1,0 +1,130 @@
+# The replicated log: fixed members, and recovery by granted votes
+
+This is the current design. [Restarted members](restarted-members.md) and the [bug records](../bugs/log) describe what it replaced.
+[Architecture](../../docs/architecture.md#the-log) defines the terms.
+
+## Problem
+
+Two things showed that the design was the limit.
+
+**One faulty node of three lost an acknowledged submission,** in 5 of 5 runs. A candidate polled the members. A witness answered, and then
+stored an entry, which the leader acknowledged. The leader restarted with an empty disk and answered the same poll. The poll now seemed to
+prove that the candidate had every commit, so it admitted the wiped node, and those two were a majority. The answers to a poll promise nothing.
+
+**Each fix of a restore caused the next bug.** From e242e8c to 9e36f784, `raft/` grew from 4,060 to 7,190 lines, and the function that
+decided an election read 16 fields of each answer. The code guessed four things that an operator should state: whether a log is a backup,
+whether empty disks are a new cluster, who the members are, and which fork wins. The inputs of a restore can equal those of a power
+loss, so no rule is right in both cases.
+
+## Recovery
+
+With N members, F = N / 3 may have an old disk. A set with c confirmed members, r restarted ones with a log and w empty ones is a
+*recovery quorum* if it is a majority and c + max(0, r - max(0, F - w)) is at least N / 2. Then every majority that committed an entry
+has a member in the set whose disk is current. After a power loss that takes five sixths of the members.
+
+1. The poll fixes the *electorate*: the incarnations whose log is not longer than the candidate's. Each request of the new term carries a
+   *permit* for that incarnation, which holds for that request only.
+2. The transport withholds all granted votes from openraft, those of confirmed members too, because openraft counts the candidate itself.
+   Once a recovery quorum has granted, the candidate asks it again. If the same incarnations are still in the term, the votes pass.
+3. The acknowledgements of the first entry wait in the same way. Its commit admits the electorate, and the rest of the term is plain Raft.
+
+A confirmed majority needs none of this, so an ordinary failover is unchanged.
+
+| Option | Result |
+|---|---|
+| Trust the poll | The loss above |
+| Count granted votes, and let the election admit the voters | The [model](log-recovery-model.md) loses an entry in 13 steps. |
+| Count votes and the first entry, but ask once | A loss in 17 steps with 4 members. With permits the model found none at its bounds, because the poll is a first answer. The second question stays: it costs one round trip, and does not depend on those bounds. |
+| Let every entry commit by a recovery quorum | Safe in the model. But every acknowledgement and heartbeat would pass through the barrier, and reads would need a rule of their own. |
+| Let openraft commit the first entry early, and only withhold the leadership from clients | Not built. Members would record that commit, and a legitimate later leader would look like a fork. |
+| The two rounds above | Chosen |
+
+**The grace period.** Five sixths would leave a cluster down for good after a power loss from which a third never returns. So N - F members
+with a log that have had no leader for 20 s are a quorum too. Everything outside it then counts as failed, which needs three safeguards: the
+candidate defers to any longer log that answers, its term exceeds that of every answer, and a participant that refuses with a longer log aborts the recovery.
+
+A stricter rule was proposed, in which only silent members count as failed. It lets one member that answers polls but never stores an
+entry, as in a restart loop on a full disk, block the recovery for ever. So a late member counts as failed too. The first draft also let the grace
+run on from the poll. A paused candidate could then have outwaited a commit, so it now runs on only during the second round.
+
+The shortcut "all members have answered" is gone. It resumed from one lagging log among wiped nodes, and reused ids without a word.
+
+## Members
+
+The members are the nodes of the cluster file, all vote, and nothing rewrites the file. The state machine hands openraft that set at every
+start, so no entry holds a membership or an address. That also removed the forged first entry: the first leader is elected on empty logs.
+
+| Option for changing the members | Why not |
+|---|---|
+| Raft's membership changes | An old disk then holds an old list of voters. That needed generations in the cluster file, which needed restore ids, which needed marker files and clocks. |
+| Demote dead voters | It is a membership change. Without it, the cluster stops once half of its members are dead. |
+| Only coordinators vote | A third of the disks can then be a majority of the voters. Token workers give the same saving without weakening the promise. |
+| Seal, back up, and restore into a new cluster | Chosen. It takes a pause. |
+
+**Only a client creates a log.** `cluster init` writes the file `bootstrap`. A client that finds it says so while it looks for the leader, and deletes it
+once one answers. A member remembers that for 5 s, and reports it in polls. It has no effect if any answer knows a committed entry. There is no separate
+command, because any client command had to do it for the documented set-up to keep working. A stray copy of the file is the remaining risk: after a wipe of
+all disks it creates a second log, until its first use against a running cluster deletes it.
+
+**Revocation** is a list in the cluster file, which nodes read every second. A list in the log was the earlier design; an old disk then refused
+current members. A minimum serial number per node was planned, but existing certificates have no ordered serial, and a fingerprint works for all of them and for clients.
+
+**Forks** are detected, and never resolved. A member whose commits a leader lacks exits, and names `cluster restore`. The first draft exited
+at once. The tests of suspended leaders showed by reading that one stale leader could then stop every member, so the leader must still prove its quorum by committing an entry.
+
+## Migration
+
+An old cluster file has no bootstrap file, so an old log serves as one. The members elect a leader on empty new logs. It collects the summaries of
+the old logs, hands over to the holder of the latest, and that member commits its runs and then a closing entry. Until then no client is served.
+
+| Option | Why not |
+|---|---|
+| Continue the old Raft log in place | The import commands and the membership entries would stay in the live state machine for ever, and the old log would not stay untouched. |
+| Each member converts its log to a snapshot | An uncommitted tail cannot be truncated from a snapshot. |
+| Elect by the old logs | A leader that fails halfway leaves a longer new log on members with an earlier old one. |
+| The leader pulls the runs from the holder | It needs a paging protocol. A handover exists already. |
+
+Old releases committed on as few as a third of the nodes plus one, or on most coordinators. So the migration needs all members, or after 20 s two thirds with a log
+and those coordinators. "Latest" is the log that holds the known commits of the most members, and then the highest log id, so one forked disk does not outweigh five.
+
+A cluster file of version 1 does not list its removed nodes. A member takes them from its old log, if that ends in the file's generation. A member
+without such a log takes the removed nodes for members that are down. That is safe, because a majority of the larger set is one of the smaller, but it may be unable to lead.
+The summary of an old log was first cached for good. That would have selected a stale log after a return to the old release, so the cache now holds the file's modification time.
+
+## Evidence
+
+- The reproduction of the lost submission passes on real processes.
+- Four planted defects each fail the log simulation: trusting the poll (8 of 8 seeds lose a run or fork), asking once, committing the first entry by a
+  majority, and no grace in the second round.
+- 300 further seeds of each seeded scenario of recovery, forks, old disks and failed links passed, except 4 of the test of the second question. In those that were
+  examined, both votes had been granted before the test held the link, so the election was valid. The test now checks that precondition, and 300 seeds pass.
+- Migrations from the binaries of the four releases kept every run, with a lagging third, wiped and missing members, half of the nodes removed, a return to the old
+  release, and six kills of all nodes during the migration. They took 0.4 to 1.8 s with up to 153 runs, and 21 s with a third missing.
+
+Seconds on 4 shared cores of a busy machine, three alternating runs each. The old binary is a release build, and the new one a development build.
+
+| Members | Build | First start | Restart of all | Failover |
+|---|---|---|---|---|
+| 7 | 9e36f784 | 0.10, 0.10, 0.19 | 1.54, 1.56, 1.58 | 1.57, 1.58, 1.54 |
+| 7 | This design | 0.12, 0.32, 0.16 | 1.55, 1.60, 1.63 | 1.53, 1.55, 1.57 |
+| 120 | 9e36f784 | 1.87, 1.16, 0.91 | 5.84, 5.77, 5.79 | 5.53, 5.27, 5.61 |
+| 120 | This design | 1.33, 0.95, 1.24 | 5.57, 5.72, 5.66 | 5.48, 5.43, 5.62 |
+
+The timeouts dominate, so the two extra round trips do not show. 600 members were not measured.
+
+## Size
+
+Without its simulation, `raft/` went from 7,190 lines to about 5,430. The goal was the 4,060 of e242e8c, and it was missed. Without unit tests the
+three figures are 6,300, 4,880 and 3,650. The deleted mechanisms were replaced or outweighed by these, which e242e8c lacks:
+
+| Lines | What | Why it stays |
+|---|---|---|
+| 340 | The migration | Old clusters must open. |
+| 330 | Recovery by votes, beyond the old poll | The fix above |
+| 270 | Unique terms and the detection of forks | Without them, a rolled-back majority overwrites saved results. |
+| 210 | Handovers of a leader that workers or clients cannot reach | Each has a fault test. |
+| About 400 | Slow and stalled disks, large messages, and snapshot transfers that survive a restart | Likewise |
+
+## Rolling upgrades
+
+They are not built. Nothing here depends on equal builds except the handshake in `net/handshake.rs`, where a version of the log's protocol can replace the build id for the log service.

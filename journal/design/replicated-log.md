@@ -63,8 +63,8 @@ start, so no entry holds a membership or an address. That also removed the forge
 
 **Only a client creates a log.** `cluster init` writes the file `bootstrap`. A client that finds it says so while it looks for the leader, and deletes it
 once one answers. A member remembers that for 5 s, and reports it in polls. It has no effect if any answer knows a committed entry. There is no separate
-command, because any client command had to do it for the documented set-up to keep working. A stray copy of the file is the remaining risk: after a wipe of
-all disks it creates a second log, until its first use against a running cluster deletes it.
+command, because any client command had to do it for the documented set-up to keep working. A stray copy of the file is the remaining risk. Its first
+use against the running cluster deletes it, but until then it would create a second log after a wipe of all disks.
 
 **Revocation** is a list in the cluster file, which nodes read every second. A list in the log was the earlier design; an old disk then refused
 current members. A minimum serial number per node was planned, but existing certificates have no ordered serial, and a fingerprint works for all of them and for clients.
@@ -96,8 +96,8 @@ The summary of an old log was first cached for good. That would have selected a 
 - The reproduction of the lost submission passes on real processes.
 - Four planted defects each fail the log simulation: trusting the poll (8 of 8 seeds lose a run or fork), asking once, committing the first entry by a
   majority, and no grace in the second round.
-- 300 further seeds of each seeded scenario of recovery, forks, old disks and failed links passed, except 4 of the test of the second question. In those that were
-  examined, both votes had been granted before the test held the link, so the election was valid. The test now checks that precondition, and 300 seeds pass.
+- 300 further seeds of each seeded scenario of recovery, forks, old disks and failed links passed, except 4 of the test of the second question. Seeds do not replay
+  exactly. In the one that failed again, the second voter had voted before the test held its link, so the election was valid. The test now checks that precondition, and those 300 seeds pass.
 - Migrations from the binaries of the four releases kept every run, with a lagging third, wiped and missing members, half of the nodes removed, a return to the old
   release, and six kills of all nodes during the migration. They took 0.4 to 1.8 s with up to 153 runs, and 21 s with a third missing.
 

@@ -63,8 +63,8 @@ start, so no entry holds a membership or an address. That also removed the forge
 
 **Only a client creates a log.** `cluster init` writes the file `bootstrap`. A client that finds it says so while it looks for the leader, and deletes it
 once one answers. A member remembers that for 5 s, and reports it in polls. It has no effect if any answer knows a committed entry. There is no separate
-command, because any client command had to do it for the documented set-up to keep working. A stray copy of the file is the remaining risk. Its first
-use against the running cluster deletes it, but until then it would create a second log after a wipe of all disks.
+command, because any client command had to do it for the documented set-up to keep working. A stray copy of the file is the remaining risk. A node or client
+that sees a leader deletes the copy in its directory, but an unused or read-only one would create a second log after a wipe of all disks.
 
 **Revocation** is a list in the cluster file, which nodes read every second. A list in the log was the earlier design; an old disk then refused
 current members. A minimum serial number per node was planned, but existing certificates have no ordered serial, and a fingerprint works for all of them and for clients.

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use self::file::{ClusterFile, FORMAT_VERSION, Voters};
 pub use self::node::{NodeConfig, Role, validate_address};
 use crate::NodeId;
-use crate::atomic_file::write_file_atomically;
+use crate::atomic_file::{remove_file_durably, write_file_atomically};
 use crate::net::{ClusterIdentity, Credential, Network, Principal, validate_credential_id};
 
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
@@ -141,6 +141,23 @@ impl ClusterConfig {
     /// While this file exists, a client in its directory lets empty members create the log.
     pub fn get_bootstrap_path(&self) -> PathBuf {
         self.path.with_file_name(BOOTSTRAP_FILE_NAME)
+    }
+
+    /// Call this once a leader shows that the log exists. With the file, a client would create another
+    /// after a wipe.
+    pub(crate) fn remove_bootstrap_file(&self) {
+        let path = self.get_bootstrap_path();
+        // The directory may now belong to a new cluster.
+        if path.exists()
+            && self.reload().is_ok()
+            && let Err(error) = remove_file_durably(&path)
+            && path.exists()
+        {
+            tracing::warn!(
+                "cannot delete {}: {error}; delete it yourself",
+                path.display()
+            );
+        }
     }
 
     /// Returns the path of the log in `data_directory`, and that of the log of an earlier release.

@@ -187,6 +187,8 @@ async fn start_services(
     tracing::info!(node_id, role = %node.role, address = node.address, build = options.build_id, "started");
 
     let revocations = network.revocations.clone();
+    tasks.spawn(remove_copied_bootstrap_file(member.clone()));
+
     let context = WorkerContext {
         node_id,
         address: node.address,
@@ -211,6 +213,13 @@ async fn start_services(
     };
     tasks.spawn(accept_connections(listener, Arc::new(services)));
     Ok(member)
+}
+
+/// Operators often copy the whole directory of `cluster init` to each machine.
+async fn remove_copied_bootstrap_file(member: Arc<LogMember>) {
+    if (member.watch_leader().wait_for(Option::is_some).await).is_ok() {
+        tokio::task::spawn_blocking(move || member.get_cluster_config().remove_bootstrap_file());
+    }
 }
 
 /// Applies the revocations that the operator adds to the cluster file.

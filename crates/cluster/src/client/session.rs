@@ -13,7 +13,6 @@ use tokio::time::{Instant, interval, sleep, timeout};
 use super::ClientError;
 use super::transfer::TransferMonitor;
 use crate::api::{ATTEMPT_TIMEOUT, LOCATE_WAIT, MAX_RESPONSE_BYTES, Request, Response};
-use crate::atomic_file::remove_file_durably;
 use crate::config::{ClusterConfig, Role};
 use crate::net::{FrameReader, FrameWriter, Network, PING_BYTES, Service, split_into_frames};
 
@@ -104,19 +103,6 @@ impl Session {
         nodes.shuffle(&mut rand::rng());
         nodes.sort_by_key(|node| node.role != Role::Coordinator);
         self.addresses = nodes.iter().map(|node| node.address.clone()).collect();
-    }
-
-    /// A leader shows that the log exists. With the file, a client would create another after a wipe.
-    fn remove_bootstrap_file(&self) {
-        let path = self.config.get_bootstrap_path();
-        if let Err(error) = remove_file_durably(&path)
-            && path.exists()
-        {
-            tracing::warn!(
-                "cannot delete {}: {error}; delete it yourself",
-                path.display()
-            );
-        }
     }
 
     /// Retries until `extract` accepts a response. A leader may take `wait` to answer.
@@ -253,10 +239,7 @@ impl Session {
         };
         drop(probes);
         self.silent_leader = None;
-        // The directory may now belong to a new cluster.
-        if may_bootstrap && self.config.reload().is_ok() {
-            self.remove_bootstrap_file();
-        }
+        self.config.remove_bootstrap_file();
         connection
     }
 }

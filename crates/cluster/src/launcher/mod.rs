@@ -145,7 +145,7 @@ impl LocalCluster {
     fn wait_for_nodes(&mut self) -> Result<()> {
         let started_at = Instant::now();
         self.client.set_timeout(Duration::from_secs(2));
-        let mut ready_count = 0;
+        let (mut ready_count, mut member_count) = (0, self.nodes.len());
         while started_at.elapsed() < START_TIMEOUT {
             if let Some(node) = self.list_exited_nodes().first() {
                 let log = std::fs::read_to_string(node.data_dir.join(LOG_FILE_NAME))?;
@@ -153,18 +153,16 @@ impl LocalCluster {
                 bail!("the {} at {} exited: {last_line}", node.role, node.address);
             }
             if let Ok(status) = self.client.get_status() {
-                ready_count = count_ready_nodes(&status);
+                // A cluster file of version 1 may list removed nodes.
+                (ready_count, member_count) = (count_ready_nodes(&status), status.members.len());
             }
-            if ready_count >= self.nodes.len() {
+            if ready_count >= member_count {
                 self.client.set_timeout(client::DEFAULT_TIMEOUT);
                 return Ok(());
             }
             std::thread::sleep(started_at.elapsed() / 16);
         }
-        bail!(
-            "only {ready_count} of {} nodes started within {START_TIMEOUT:?}",
-            self.nodes.len()
-        )
+        bail!("only {ready_count} of {member_count} nodes started within {START_TIMEOUT:?}")
     }
 
     pub fn count_workers(&self) -> usize {

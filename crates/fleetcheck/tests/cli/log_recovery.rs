@@ -42,7 +42,10 @@ fn only_a_client_in_the_directory_of_init_creates_the_log() {
         )
     });
     assert_no_log(&sandbox, "copy");
+    // The nodes delete a copy of the file.
+    sandbox.write_file("copy/bootstrap", "");
     sandbox.run_command(&format!("cluster status {CLUSTER} --timeout 5m"), 0);
+    wait_until(|| !sandbox.get_path("copy/bootstrap").exists());
     assert!(!sandbox.get_path("cluster/bootstrap").exists());
     sandbox.run_command("check model.m --cluster copy", 0);
 }

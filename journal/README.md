@@ -19,6 +19,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Liveness](design/liveness.md) | Fixpoints on a stored graph of cores |
 | [Code generation](design/code-generation.md) | Every node compiles Murphi with Cranelift |
 | [Forecast](design/forecast.md) | The rest of a search is estimated from the sizes of its levels |
+| [Doubts](design/doubts.md) | A run with an unsettled doubt is not verified, and a bounded search settles those of small models |
 | [Simulation](design/simulation.md) | Random walks find the defects that lie beyond a breadth-first search |
 | [Locality](design/locality.md) | How the first engine chose its leaf; replaced by sets |
 

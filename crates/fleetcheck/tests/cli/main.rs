@@ -34,6 +34,7 @@ mod node_changes;
 mod outbox;
 mod output_files;
 mod phase_faults;
+mod random_reductions;
 mod reduction_doubts;
 mod relay;
 mod releases;

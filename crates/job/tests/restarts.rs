@@ -1,6 +1,8 @@
 //! Runs that need several searches, or several encodings.
 
-use fleetcheck_engine::{Engine, Resources, Space, run_alone};
+use fleetcheck_engine::{
+    Advance, Engine, EngineError, Outbox, Participant, Resources, Space, run_alone,
+};
 use fleetcheck_job::{RunResult, RunSpec, SourceFile, prepare};
 
 /// No sample reaches the step that changes the shape of `note`. Each property has many shortest
@@ -88,5 +90,50 @@ IsSmall == count < 40
     for space in [Space::Flat, Space::Sets] {
         let result = run_searches(module, "INVARIANT IsSmall", Some(space));
         assert_eq!((result.states, result.transitions), (41, Some(80)));
+    }
+}
+
+struct NoPeers;
+
+impl Outbox for NoPeers {
+    fn send_batch(&self, _: usize, _: Vec<u8>) -> Result<(), EngineError> {
+        unreachable!("the search has one member")
+    }
+}
+
+#[test]
+fn a_doubt_survives_the_loss_of_the_round_in_which_it_arose() {
+    let module = r"---- MODULE Leader ----
+EXTENDS TLC
+CONSTANTS Nodes, First
+VARIABLE owner
+Init == owner = First
+Next == owner' \in Nodes \/ owner' = First
+Swaps == Permutations(Nodes)
+====";
+    let mut spec = RunSpec::new("Leader.tla", module);
+    spec.config = Some(SourceFile {
+        name: "Leader.cfg".into(),
+        text: "INIT Init NEXT Next SYMMETRY Swaps CONSTANTS Nodes = {a, b} First = a".into(),
+    });
+    let job = prepare(&spec).unwrap();
+    for lost_round in 0.. {
+        let engine = Engine::new(job.get_problem(), Resources::new(1, u64::MAX)).unwrap();
+        engine.begin_epoch(0, 1, &[]).unwrap();
+        for _ in 0..lost_round {
+            engine.run_round(&NoPeers).unwrap();
+            if let Advance::Finished(_) = engine.advance_round(&engine.take_report()).unwrap() {
+                return;
+            }
+        }
+        engine.run_round(&NoPeers).unwrap();
+        engine.take_report();
+        engine.abort_epoch();
+        let result = job.finish(run_alone(&engine, &[], drop).unwrap()).unwrap();
+        assert_eq!(
+            result.doubts.len(),
+            1,
+            "after the loss of round {lost_round}"
+        );
     }
 }

@@ -1,21 +1,60 @@
 //! Whether a `VIEW` or `SYMMETRY` can hide a violation from a search.
 
-use crate::{Binder, Builtin, ExprKind, Specification, Symbol, Value};
+use crate::{
+    Binder, Builtin, Expr, ExprKind, Interpreter, Level, Span, Specification, Symbol, Value,
+};
 
 impl Specification {
-    /// Whether the form of the steps, constraints and safety properties shows that every permutation of
-    /// the `SYMMETRY` preserves their values. Whether an evaluation fails can still depend on it,
-    /// because a quantifier stops at the first deciding value.
-    pub fn is_provably_symmetric(&self) -> bool {
-        let formulas = [
+    /// Lists the formulas whose values a `SYMMETRY` must preserve: those of the steps, the constraints and
+    /// the safety properties. A search evaluates the others in every initial state.
+    pub fn list_symmetric_formulas(&self) -> Vec<&Expr> {
+        let named = [
             &self.invariants,
-            &self.initial_properties,
             &self.action_properties,
             &self.constraints,
             &self.action_constraints,
         ];
-        let mut pending = Vec::from_iter(formulas.into_iter().flatten().map(|it| &it.formula));
-        pending.extend(self.behavior.iter().map(|it| &it.next));
+        (self.behavior.iter().map(|it| &it.next))
+            .chain(named.into_iter().flatten().map(|it| &it.formula))
+            .collect()
+    }
+
+    /// Returns a use, in those formulas, of a constant that a permutation of the `SYMMETRY` may change.
+    pub fn find_moved_constant(&self) -> Option<Span> {
+        let is_moved = |node: &Expr| matches!(&node.kind, ExprKind::Constant(value) if !self.is_fixed_by_symmetry(value));
+        let interpreter = Interpreter::new(self);
+        let mut pending = std::collections::VecDeque::from(self.list_symmetric_formulas());
+        let mut is_visited = vec![false; self.definitions.len()];
+        while let Some(node) = pending.pop_front() {
+            if is_moved(node) {
+                return Some(node.span);
+            }
+            node.visit_children(|child| pending.push_back(child));
+            let ExprKind::Call(id, _) = node.kind else {
+                continue;
+            };
+            let definition = &self.definitions[id];
+            if std::mem::replace(&mut is_visited[id], true) {
+                continue;
+            } else if definition.level != Level::Constant || !definition.parameters.is_empty() {
+                pending.push_back(&definition.body);
+            } else if self.find_used_node([&definition.body], is_moved).is_some() {
+                // A constant such as `{a, b}` is fixed although its parts are not. An infinite one has no value.
+                match interpreter.evaluate(&definition.body, &[], None, None) {
+                    Ok(value) if self.is_fixed_by_symmetry(&value) => {}
+                    Ok(_) => return Some(node.span),
+                    Err(_) => pending.push_back(&definition.body),
+                }
+            }
+        }
+        None
+    }
+
+    /// Whether the form of those formulas shows that every permutation of the `SYMMETRY` preserves their
+    /// values. Whether an evaluation fails can still depend on it, because a quantifier stops at the
+    /// first deciding value.
+    pub fn is_provably_symmetric(&self) -> bool {
+        let mut pending = self.list_symmetric_formulas();
         let mut is_visited = vec![false; self.definitions.len()];
         while let Some(expression) = pending.pop() {
             match &expression.kind {

@@ -99,6 +99,34 @@ fn an_asymmetric_line_of_a_large_model_is_a_doubt() {
 }
 
 #[test]
+fn a_permuted_value_within_an_infinite_constant_is_a_doubt() {
+    let invariant = r"[holder |-> owner, term |-> 1] \in Grants \/ TRUE";
+    let sandbox = create_symmetric_sandbox(invariant, UNBOUNDED);
+    let grants = "Grants == [holder : {First}, term : Nat] Ext ==";
+    sandbox.write_file(
+        "Main.tla",
+        sandbox.read_file("Main.tla").replace("Ext ==", grants),
+    );
+    assert_doubt(&check_main(&sandbox, "--allow symmetry", 0), "symmetry", 9);
+}
+
+#[test]
+fn a_doubt_of_the_last_level_is_reported() {
+    let sandbox = create_symmetric_sandbox(r"owner = First \/ TRUE", UNBOUNDED);
+    sandbox.write_file(
+        "Main.tla",
+        sandbox
+            .read_file("Main.tla")
+            .replace("ticks = 0", r"ticks \in 1..9000"),
+    );
+    assert_doubt(
+        &check_main(&sandbox, "--allow symmetry --max-depth 0", 0),
+        "symmetry",
+        10,
+    );
+}
+
+#[test]
 fn operators_that_keep_the_symmetry_are_no_doubt() {
     for invariant in [
         "BagCardinality(SetToBag(members)) <= 2",

@@ -2,16 +2,12 @@
 
 use std::sync::Arc;
 
-use fleetcheck_tla::{
-    Builtin, DefinitionId, DoubtName, Expr, ExprKind, Interpreter, Level, Span, Specification,
-    Value as SourceValue,
-};
+use fleetcheck_tla::{Builtin, DoubtName, Expr, ExprKind, Span, Specification};
 use rustc_hash::FxHashMap;
 
 use crate::code::order_sites::{OrderOperator, OrderSites, get_site_register};
 use crate::code::{Code, Register};
-use crate::fault::grow_stack;
-use crate::value::{Group, Store, Value, import_value};
+use crate::value::{Group, Store, Value};
 
 #[derive(Clone, Default)]
 pub struct Asymmetries {
@@ -29,31 +25,11 @@ fn format_remark(specification: &Specification, span: Span, cause: &str) -> Stri
 }
 
 impl Asymmetries {
-    pub fn new(
-        specification: &Specification,
-        store: &mut Store,
-        group: &Group,
-        sites: &OrderSites,
-    ) -> Self {
+    pub fn new(specification: &Specification, group: &Group, sites: &OrderSites) -> Self {
         if group.is_trivial() {
             return Self::default();
         }
-        let mut finder = ConstantFinder {
-            specification,
-            interpreter: Interpreter::new(specification),
-            store,
-            group,
-            results: FxHashMap::default(),
-        };
-        let named = [
-            &specification.invariants,
-            &specification.action_properties,
-            &specification.constraints,
-            &specification.action_constraints,
-        ];
-        let formulas = (specification.behavior.iter().map(|it| &it.next))
-            .chain(named.into_iter().flatten().map(|it| &it.formula));
-        let constant = (formulas.clone()).find_map(|formula| finder.find_moved_constant(formula));
+        let constant = specification.find_moved_constant();
         let describe_constant = |span| {
             let text = specification.get_source_line(span);
             let cause = format!("uses {text}, which it permutes");
@@ -61,7 +37,9 @@ impl Asymmetries {
         };
         // The text of a message changes no step.
         let is_text = |node: &Expr| matches!(node.kind, ExprKind::Builtin(Builtin::ToString, _));
-        let uses_text = (specification.find_used_node(formulas, is_text)).is_some();
+        let uses_text = (specification
+            .find_used_node(specification.list_symmetric_formulas(), is_text))
+        .is_some();
         let describe_site = |&(register, operator, span): &(Register, OrderOperator, Span)| {
             let cause = match operator {
                 OrderOperator::Choose => "has a CHOOSE among permuted values",
@@ -132,63 +110,5 @@ impl Asymmetries {
     /// no decision tree may exist yet.
     pub fn ignore_known_ties(&mut self) {
         Arc::make_mut(&mut self.sites).retain(|_, remark| !self.remarks.contains(remark));
-    }
-}
-
-struct ConstantFinder<'a> {
-    specification: &'a Specification,
-    interpreter: Interpreter<'a>,
-    store: &'a mut Store,
-    group: &'a Group,
-    results: FxHashMap<DefinitionId, Option<Span>>,
-}
-
-impl ConstantFinder<'_> {
-    fn is_moved(&mut self, value: &SourceValue) -> bool {
-        let value = import_value(self.store, value);
-        !self.group.fixes_value(self.store, value)
-    }
-
-    /// Returns the first use of a constant that some permutation changes.
-    fn find_moved_constant(&mut self, expression: &Expr) -> Option<Span> {
-        let mut found = match &expression.kind {
-            ExprKind::Constant(value) => self.is_moved(value).then_some(expression.span),
-            &ExprKind::Call(id, _) => {
-                let span = self.search_definition(id);
-                span.map(|span| {
-                    if self.is_constant(id) {
-                        expression.span
-                    } else {
-                        span
-                    }
-                })
-            }
-            _ => None,
-        };
-        expression.visit_children(|child| {
-            found = found.or_else(|| grow_stack(|| self.find_moved_constant(child)));
-        });
-        found
-    }
-
-    fn is_constant(&self, id: DefinitionId) -> bool {
-        let definition = &self.specification.definitions[id];
-        definition.level == Level::Constant && definition.parameters.is_empty()
-    }
-
-    /// A constant such as `{a, b}` may be fixed although its parts are not.
-    fn search_definition(&mut self, id: DefinitionId) -> Option<Span> {
-        if let Some(&result) = self.results.get(&id) {
-            return result;
-        }
-        self.results.insert(id, None);
-        let body = &self.specification.definitions[id].body;
-        let result = self.find_moved_constant(body).filter(|_| {
-            !self.is_constant(id)
-                || (self.interpreter.evaluate(body, &[], None, None))
-                    .is_ok_and(|value| self.is_moved(&value))
-        });
-        self.results.insert(id, result);
-        result
     }
 }

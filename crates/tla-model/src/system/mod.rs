@@ -130,12 +130,7 @@ pub fn compile_system(
     }
     let mut evaluator = Evaluator::new(compiler.routines, compiler.store, stop.clone());
     evaluator.mistakes = MistakeLog::new(specification);
-    evaluator.asymmetries = Asymmetries::new(
-        specification,
-        evaluator.get_store(),
-        &system.group,
-        &compiler.order_sites,
-    );
+    evaluator.asymmetries = Asymmetries::new(specification, &system.group, &compiler.order_sites);
     let has_constraints =
         !(specification.constraints.is_empty() && system.action_constraints.is_empty());
     // Separate handlers change the order of successors, on which a representative depends.

@@ -1,5 +1,6 @@
 //! Checks and expands batches of whole states with native code.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fleetcheck_flat::specialize_constant;
@@ -20,6 +21,8 @@ pub struct BatchEvaluator {
     can_move: Vec<bool>,
     stuck_states: [Vec<u64>; 2],
     deadlock_expansion: Expansion,
+    /// The expander reports each once, but the findings of an interrupted round are discarded.
+    remarks: BTreeSet<String>,
 }
 
 impl BatchEvaluator {
@@ -38,6 +41,7 @@ impl BatchEvaluator {
             can_move: Vec::new(),
             stuck_states: Default::default(),
             deadlock_expansion: Expansion::default(),
+            remarks: BTreeSet::new(),
         }
     }
 
@@ -90,7 +94,12 @@ impl BatchEvaluator {
         if visit.is_checked && visit.is_expanded {
             self.record_firings(states, findings);
             self.find_deadlocks(states, findings);
-            (findings.statistics.remarks).extend(self.batch.expander.take_remarks());
+        }
+        if visit.is_checked {
+            self.remarks.extend(self.batch.expander.take_remarks());
+            if !self.remarks.is_subset(&findings.statistics.remarks) {
+                (findings.statistics.remarks).extend(self.remarks.iter().cloned());
+            }
         }
         // A stop leaves the expansion incomplete.
         Ok(self.compiled.check_abort()?)

@@ -11,6 +11,8 @@ use crate::{Binding, Doubt, Notation, Value};
 pub struct Outline {
     pub notation: Notation,
     pub variables: Vec<String>,
+    /// By variable, the number of levels of nested arrays or functions whose keys no step changes.
+    pub fixed_depths: Vec<usize>,
     pub record_fields: RecordFields,
     /// Every top-level constant with its value as source text.
     pub constants: Vec<(String, String)>,

@@ -8,6 +8,7 @@ mod constants;
 mod environment;
 mod equivalence;
 mod field_names;
+mod fixed_domains;
 pub mod frontend;
 mod interpreter;
 mod level_rules;

@@ -202,14 +202,19 @@ Next == Add(1) \/ \E batch \in SUBSET (1..{size}) : batch = {{}} /\ Add(2)"
 }
 
 #[test]
-fn an_object_has_all_keys_of_a_map_and_some_fields_of_a_record() {
+fn an_object_has_all_keys_unless_they_are_fields_or_a_fixed_domain() {
     let sandbox = Sandbox::new("");
     let body = r#"CONSTANT Nodes
-VARIABLES rows, seeded, owners, queue, sparse
+VARIABLES rows, seeded, owners, queue, sparse, phases
 Row == [status |-> "sent", attempts |-> 1]
 Init == /\ rows = [u \in {"u1", "u2"} |-> Row] /\ seeded = [u1 |-> 1, u2 |-> 2]
         /\ owners = [node \in Nodes |-> 0] /\ queue = <<7, 7>> /\ sparse = 3 :> 1 @@ 5 :> 1
-Next == UNCHANGED <<rows, seeded, owners, queue, sparse>>"#;
+        /\ phases = [node \in Nodes |-> [u \in {"u1", "u2"} |-> 0]]
+Drop(table, key) == [other \in DOMAIN table \ {key} |-> table[other]]
+Empty(table) == table = <<>>
+Next == \/ /\ rows' = Drop(rows, "u1") /\ seeded' = Drop(seeded, "u1") /\ Empty(sparse') /\ queue' = <<7>>
+           /\ owners' = [node \in {} |-> 0] /\ phases' = [node \in Nodes |-> <<>>] /\ FALSE
+        \/ \E node \in Nodes : phases' = [phases EXCEPT ![node] = @] /\ UNCHANGED <<rows, seeded, owners, queue, sparse>>"#;
     sandbox.write_module("Main", body);
     sandbox.write_file("Main.cfg", "INIT Init NEXT Next CONSTANT Nodes = {a, b}");
     for (state, expected_exit_code) in [
@@ -224,6 +229,9 @@ Next == UNCHANGED <<rows, seeded, owners, queue, sparse>>"#;
         (r#"{"seeded": {"u1": 1}}"#, 1),
         (r#"{"owners": {"b": 0, "a": 0}}"#, 0),
         (r#"{"owners": {"a": 0}}"#, 1),
+        (r#"{"phases": {"a": {"u1": 0, "u2": 0}}}"#, 0),
+        (r#"{"phases": {"a": {"u1": 0}}}"#, 1),
+        (r#"{"phases": {}}"#, 1),
         (r#"{"queue": {"1": 7}}"#, 1),
         (r#"{"sparse": {"3": 1, "03": 1}}"#, 1),
     ] {

@@ -4,7 +4,7 @@ use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
 use super::keys::Line;
-use super::pattern::{Expectation, split_name};
+use super::pattern::{Expectation, Scope, split_name};
 use super::tape::{Kind, Pattern, Tape};
 use crate::catalog::{Catalog, Catalogs};
 use crate::{Firing, Interpreter, Notation, Outline, Selector, Value, format_path};
@@ -383,8 +383,12 @@ fn compare_fields<I: Interpreter>(
 ) -> Option<(usize, String)> {
     let (outline, variable) = (interpreter.get_outline(), fields.first()?.variable);
     let value = &interpreter.read_variable(state, variable);
+    let scope = Scope {
+        outline,
+        fixed_depth: outline.fixed_depths[variable],
+    };
     (fields.iter().enumerate()).find_map(|(index, &Field { path, pattern, .. })| {
-        let mismatch = pattern.compare_at(path, value, outline).err()?;
+        let mismatch = pattern.compare_at(path, value, scope).err()?;
         let root = Selector::Field(outline.variables[variable][..].into());
         let selectors =
             (mismatch.parents.iter().rev()).map(|(value, index)| value.get_selector(*index));

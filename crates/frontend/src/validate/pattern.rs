@@ -20,6 +20,14 @@ pub(super) enum Expectation<'a> {
     Absence,
 }
 
+/// Tells which objects may omit keys.
+#[derive(Clone, Copy)]
+pub(super) struct Scope<'a> {
+    pub outline: &'a Outline,
+    /// As [`Outline::fixed_depths`], for the compared value.
+    pub fixed_depth: usize,
+}
+
 type Comparison<'a> = Result<(), Box<Mismatch<'a>>>;
 
 impl<'a> Pattern<'a> {
@@ -39,18 +47,24 @@ impl<'a> Pattern<'a> {
                         patterns[pattern].matches_value(&elements[element], outline)
                     })
             }
-            _ => (self.compare_children(value, outline)).is_some_and(|result| result.is_ok()),
+            _ => {
+                let scope = Scope {
+                    outline,
+                    fixed_depth: 0,
+                };
+                (self.compare_children(value, scope)).is_some_and(|result| result.is_ok())
+            }
         }
     }
 
     /// Compares the pattern with the part of `value` at `path`, such as `[1].phase`.
-    pub fn compare_at(self, path: &'a str, value: &'a Value, outline: &Outline) -> Comparison<'a> {
+    pub fn compare_at(self, path: &'a str, value: &'a Value, scope: Scope) -> Comparison<'a> {
         if let Some((component, rest)) = split_component(path) {
-            return self.compare_component(component, rest, value, 0, outline);
+            return self.compare_component(component, rest, value, 0, scope);
         }
-        match self.compare_children(value, outline) {
+        match self.compare_children(value, scope) {
             Some(result) => result,
-            None if self.matches_value(value, outline) => Ok(()),
+            None if self.matches_value(value, scope.outline) => Ok(()),
             None => Err(create_mismatch(value, Expectation::Pattern(self))),
         }
     }
@@ -86,23 +100,23 @@ impl<'a> Pattern<'a> {
     }
 
     /// Returns `None` unless the pattern describes the children of `value` one by one.
-    fn compare_children(self, value: &'a Value, outline: &Outline) -> Option<Comparison<'a>> {
+    fn compare_children(self, value: &'a Value, scope: Scope) -> Option<Comparison<'a>> {
         let mut children = self.list_children().enumerate();
         match (self.get_kind(), value) {
             (Kind::Object, Value::Record(_) | Value::Map(_) | Value::Sequence(_)) => {
                 let comparison = children.try_for_each(|(hint, child)| {
-                    child.compare_component(child.get_key(), "", value, hint, outline)
+                    child.compare_component(child.get_key(), "", value, hint, scope)
                 });
-                Some(comparison.and_then(|()| self.check_missing_keys(value, outline)))
+                Some(comparison.and_then(|()| self.check_missing_keys(value, scope)))
             }
             // In TLA+, a record is also a function.
-            (Kind::Array, Value::Record(_)) if outline.notation != Notation::Tla => None,
+            (Kind::Array, Value::Record(_)) if scope.outline.notation != Notation::Tla => None,
             (Kind::Array, Value::Record(_) | Value::Map(_) | Value::Sequence(_))
                 if children.clone().count() == value.count_children() =>
             {
                 Some(
                     children.try_for_each(|(index, child)| {
-                        child.compare_child("", value, index, outline)
+                        child.compare_child("", value, index, scope)
                     }),
                 )
             }
@@ -110,17 +124,19 @@ impl<'a> Pattern<'a> {
         }
     }
 
-    /// Fails if this object lacks a key of `value`, and the keys of `value` are part of the state.
-    fn check_missing_keys(self, value: &'a Value, outline: &Outline) -> Comparison<'a> {
+    /// Fails if this object lacks a key of `value`, and the keys of `value` may change.
+    fn check_missing_keys(self, value: &'a Value, scope: Scope) -> Comparison<'a> {
         let is_empty = self.list_children().next().is_none();
-        if outline.notation == Notation::Murphi
-            || !is_empty && outline.record_fields.is_record(value)
+        if scope.outline.notation == Notation::Murphi
+            || !is_empty && (scope.fixed_depth > 0 || scope.outline.record_fields.is_record(value))
         {
             return Ok(());
         }
         let mut is_logged = vec![false; value.count_children()];
         for (hint, child) in self.list_children().enumerate() {
-            if let Some(index) = find_component(value, child.get_key(), hint, outline.notation) {
+            if let Some(index) =
+                find_component(value, child.get_key(), hint, scope.outline.notation)
+            {
                 is_logged[index] = true;
             }
         }
@@ -138,11 +154,11 @@ impl<'a> Pattern<'a> {
         rest: &'a str,
         value: &'a Value,
         hint: usize,
-        outline: &Outline,
+        scope: Scope,
     ) -> Comparison<'a> {
-        let index = find_component(value, component, hint, outline.notation)
+        let index = find_component(value, component, hint, scope.outline.notation)
             .ok_or_else(|| create_mismatch(value, Expectation::Component(component)))?;
-        self.compare_child(rest, value, index, outline)
+        self.compare_child(rest, value, index, scope)
     }
 
     fn compare_child(
@@ -150,9 +166,13 @@ impl<'a> Pattern<'a> {
         path: &'a str,
         value: &'a Value,
         index: usize,
-        outline: &Outline,
+        scope: Scope,
     ) -> Comparison<'a> {
-        (self.compare_at(path, value.get_child(index), outline)).map_err(|mut mismatch| {
+        let scope = Scope {
+            fixed_depth: scope.fixed_depth.saturating_sub(1),
+            ..scope
+        };
+        (self.compare_at(path, value.get_child(index), scope)).map_err(|mut mismatch| {
             mismatch.parents.push((value, index));
             mismatch
         })

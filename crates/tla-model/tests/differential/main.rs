@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use fleetcheck_model::{Expander, Expansion, Fairness, Instance, Model, Outcome, PropertyKind};
 use fleetcheck_tla::{
-    Builtin, Diagnostic, Expr, ExprKind, Interpreter, Named, Specification, State, Symbol, Value,
-    load_files,
+    Binder, Builtin, Diagnostic, Expr, ExprKind, Interpreter, Named, Specification, State, Symbol,
+    Value, load_files,
 };
 use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specification};
 use itertools::Itertools;
@@ -319,7 +319,18 @@ impl Reference<'_> {
     /// A state and its images under the symmetry have one key.
     fn compare_encoding(&self, lowered: &LoweredSpecification, key: &[u64], state: &State) {
         assert!(lowered.encode_state(state).unwrap().starts_with(key));
-        for permutation in &self.specification.symmetry {
+        // Under a view, the key also holds the value of the invariants, which a `CHOOSE` makes asymmetric.
+        let specification = self.specification;
+        let invariants = specification.invariants.iter().map(|it| &it.formula);
+        let is_choice = |node: &Expr| matches!(node.kind, ExprKind::Binder(Binder::Choose, ..));
+        if specification.view.is_some()
+            && specification
+                .find_used_node(invariants, is_choice)
+                .is_some()
+        {
+            return;
+        }
+        for permutation in &specification.symmetry {
             let rename =
                 |name| match permutation.apply_function(&Value::Model(Symbol::clone(&name))) {
                     Some(Value::Model(image)) => image.clone(),
@@ -372,7 +383,7 @@ fn compare_states(
         let lowered = match lower_specification(specification, &options, &|_| Instance::default()) {
             // A value of the wrong type can escape the bound of its variable.
             Err(error)
-                if ["outgrow", "a state of more than"]
+                if ["outgrow", "a state of more than", "is nested deeper than"]
                     .iter()
                     .any(|it| error.to_string().contains(it))
                     && generator::get_error_percentage(seed) > 0 =>

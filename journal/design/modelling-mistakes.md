@@ -28,7 +28,7 @@ Most steps come from decision trees, and the evaluator also runs on values and s
 - Trees stay exact, because the only new outcome is an unknown leaf. So verdicts and counts cannot change.
 - The copies of an evaluator share one set. The flat space reports it with each batch, and sets with the statistics of each member, which has learned all paths of its own states.
 
-Sampling and learning look ahead. A search that ends at a violation or at `--max-depth` can thus list a mistake of a deeper state.
+Sampling and learning look ahead. So a violation lists no such doubt. A search that ends at `--max-depth` can list one of a deeper state, and whether it does can depend on the space.
 
 The cost is a lookup in branches that correct specifications never take. `tla_results::only_the_mistakes_in_reachable_states_are_doubts` has two rare mistakes,
 two that need an unreachable combination and one that needs an absent element, in both spaces and on a cluster.

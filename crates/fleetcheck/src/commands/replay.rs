@@ -10,7 +10,9 @@ use fleetcheck_job::{
     get_default_memory_limit, replay_schedule,
 };
 
-use crate::arguments::{NodeResourceArguments, create_enum_parser, get_default_data_directory};
+use crate::arguments::{
+    AllowArguments, NodeResourceArguments, create_enum_parser, get_default_data_directory,
+};
 use crate::console::print_value;
 use crate::exit::{CommandError, ExitStatus};
 use crate::files::read_schedule_file;
@@ -48,6 +50,8 @@ pub struct ReplayArguments {
     /// Directory for states that exceed the memory [default: as for check]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    allow: AllowArguments,
     /// Print one JSON object on stdout
     #[arg(long)]
     json: bool,
@@ -74,6 +78,7 @@ pub fn run_replay(arguments: &ReplayArguments) -> Result<ExitStatus> {
     // An edited model may name variables that the schedule lacks.
     spec.constants.clone_from(&schedule.constants);
     spec.read_environment()?;
+    spec.options.allow = arguments.allow.parse_names()?;
     spec.options.deadlock = arguments.deadlock;
     spec.options.skip_liveness = arguments.skip_liveness;
     spec.options.thread_count = arguments.resources.thread_count;

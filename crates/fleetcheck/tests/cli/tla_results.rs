@@ -538,3 +538,31 @@ fn known_issue_a_conclusion_needs_no_value_if_its_temporal_premise_never_holds()
     let body = "VARIABLE n\nInit == n = 0\nNext == n' = n\nTest == [](n = 1) ~> (<<>>[n] = 0)";
     create_sandbox(body, "INIT Init NEXT Next PROPERTY Test").run_command("check Main.tla", 0);
 }
+
+#[test]
+fn replay_gives_no_all_clear_on_a_stale_translation() {
+    let body = r#"(* --algorithm Main variables n = 0; begin Add: n := n + 1; end algorithm; *)
+\* BEGIN TRANSLATION
+VARIABLES pc, n
+vars == <<pc, n>>
+Init == n = 0 /\ pc = "Add"
+Add == pc = "Add" /\ n' = n + 2 /\ pc' = "Done"
+Terminating == pc = "Done" /\ UNCHANGED vars
+Next == Add \/ Terminating
+Spec == Init /\ [][Next]_vars
+\* END TRANSLATION
+Small == n < 2"#;
+    let sandbox = create_sandbox(body, "SPECIFICATION Spec INVARIANT Small");
+    sandbox.run_command(
+        "check Main.tla --allow stale-translation --schedule-out schedule.json",
+        1,
+    );
+    sandbox.run_command("replay Main.tla schedule.json", 1);
+    sandbox.write_file(
+        "Main.tla",
+        sandbox.read_file("Main.tla").replace("n < 2", "n < 3"),
+    );
+    let output = sandbox.run_command("replay Main.tla schedule.json", 2);
+    crate::support::assert_contains(&output.stderr, "[stale-translation]");
+    sandbox.run_command("replay Main.tla schedule.json --allow stale-translation", 0);
+}

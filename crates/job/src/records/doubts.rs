@@ -52,6 +52,13 @@ impl RunResult {
         if self.violation.is_some() {
             // The other doubts can explain a violation, or qualify a witness.
             (self.doubts).retain(|doubt| doubt.name != DoubtName::ConstrainedLiveness);
+            // How far beyond the violation the model was evaluated depends on timing.
+            (self.doubts).retain(|it| {
+                !matches!(
+                    it.name,
+                    DoubtName::MissingKey | DoubtName::UnchangedConflict
+                )
+            });
         }
         let names = self.list_unsettled_doubts().join(",");
         if self.verdict != Verdict::Verified || names.is_empty() {

@@ -10,8 +10,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_engine::{MemoryLease, MemoryPool};
 use fleetcheck_frontend::{
-    Claim, ReplayOptions, ReplayReport, Schedule, SourceModel, StopFlag, ValidationError,
-    ValidationOptions, ValidationReport,
+    Claim, DoubtName, ReplayOptions, ReplayReport, ReplayStatus, Schedule, SourceModel, StopFlag,
+    ValidationError, ValidationOptions, ValidationReport,
 };
 
 use self::region::RegionSearch;
@@ -101,6 +101,20 @@ fn run_replay(
     let mut report = loaded.get_oracle().replay_schedule(schedule, &options);
     if limits.stop.load(Relaxed) {
         return Err(JobError::Stopped);
+    }
+    if matches!(
+        report.outcome,
+        ReplayStatus::Gone | ReplayStatus::NotApplicable
+    ) {
+        // A fix often leaves a constant of the schedule without effect, so that is no doubt here.
+        let mut outline = model.get_outline().clone();
+        (outline.doubts).retain(|it| {
+            matches!(
+                it.name,
+                DoubtName::StaleTranslation | DoubtName::JavaOperator
+            )
+        });
+        spec.options.refuse_doubts(&outline)?;
     }
     if let Some(violation) = &mut report.violation {
         add_sources(violation, spec, model.get_outline());

@@ -10,7 +10,7 @@ use crate::arguments::LogArguments;
 use crate::console::HumanCount;
 use crate::console::print_value;
 use crate::exit::{CommandError, ExitStatus};
-use crate::output::facts::{format_facts, format_property, format_reductions};
+use crate::output::facts::{format_environment, format_facts, format_property, format_reductions};
 use crate::output::text::format_headline;
 use crate::output::values::format_overrides;
 use crate::runner::RunReference;
@@ -271,9 +271,10 @@ fn format_comparison(old: &RunResult, new: &RunResult, comparison: Comparison) -
         )
     };
     let describe_run = |result: &RunResult| {
-        let mut words = chain(
+        let mut words = chain!(
             [result.model_file.clone()],
             format_overrides(&result.constants),
+            format_environment(result),
         );
         vec![words.join(" "), format_headline(result)]
     };

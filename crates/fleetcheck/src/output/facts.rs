@@ -25,10 +25,6 @@ pub fn list_facts(result: &RunResult) -> Vec<Fact> {
     let defaults = (result.bounds.constants.iter())
         .filter(|constant| !result.constants.contains_key(&constant.name))
         .map(|constant| format!("{}={}", constant.name, constant.value));
-    let environment = result.environment.iter().map(|(name, value)| match value {
-        Some(value) => format!("{name}={value:?}"),
-        None => format!("{name} (unset)"),
-    });
     let input_hash = (!result.source_hashes.is_empty())
         .then(|| format!("SHA-256 {:.12}", result.compute_input_hash()));
     let mut facts = vec![
@@ -40,7 +36,7 @@ pub fn list_facts(result: &RunResult) -> Vec<Fact> {
         ("modules", files.collect()),
         ("overrides", join_words(format_overrides(&result.constants))),
         ("other constants", join_words(defaults)),
-        ("environment", join_words(environment)),
+        ("environment", join_words(format_environment(result))),
         ("all inputs", Vec::from_iter(input_hash)),
     ];
     if let Some(simulation) = &result.simulation {
@@ -296,6 +292,13 @@ pub fn format_property(kind: PropertyKind, is_safety_part: bool, name: &str) -> 
         PropertyKind::Cover | PropertyKind::Witness => format!("cover {name:?}"),
         PropertyKind::Deadlock | PropertyKind::Assertion => name.to_owned(),
     }
+}
+
+pub fn format_environment(result: &RunResult) -> impl Iterator<Item = String> {
+    result.environment.iter().map(|(name, value)| match value {
+        Some(value) => format!("{name}={value:?}"),
+        None => format!("{name} (unset)"),
+    })
 }
 
 pub fn format_reductions(result: &RunResult) -> String {

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use crate::{Behavior, Binder, Builtin, Expr, ExprKind, Specification, VariableId};
+use crate::{Behavior, Binder, Builtin, Expr, ExprKind, Level, Specification, VariableId};
 
 /// Returns, by variable, the number of levels of nested functions whose domains every step visibly keeps.
 pub fn list_fixed_depths(specification: &Specification) -> Vec<usize> {
@@ -110,8 +110,12 @@ fn is_initial_domain(
     variable: VariableId,
     domain: &Expr,
 ) -> bool {
-    let is_constant = matches!(&domain.kind, ExprKind::Call(id, arguments)
-        if arguments.is_empty() && specification.definitions[*id].level == crate::Level::Constant);
+    let is_constant = match &domain.kind {
+        ExprKind::Call(id, arguments) => {
+            arguments.is_empty() && specification.definitions[*id].level == Level::Constant
+        }
+        kind => matches!(kind, ExprKind::Constant(_)),
+    };
     let is_assignment = |node: &Expr| {
         matches!(&node.kind, ExprKind::Builtin(Builtin::Equal, operands)
             if find_variable(&operands[0]) == Some(variable)

@@ -43,7 +43,11 @@ fn get_protocol_name(service: Service) -> Vec<u8> {
     reason = "ring lacks post-quantum key exchange, but it builds quickly and its handshakes are small"
 )]
 fn create_provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    Arc::new(CryptoProvider {
+        // The default prefers P-384, for which ring has no assembly code.
+        kx_groups: vec![rustls::crypto::ring::kx_group::X25519],
+        ..rustls::crypto::ring::default_provider()
+    })
 }
 
 /// Opens TLS connections over TCP.

@@ -6,4 +6,4 @@
 - **Fix:** It also remembers their memory limits. Disk space that is freed meanwhile still causes no new attempt.
 - **Test:** `a_waiting_run_is_repeated_once_a_worker_has_another_memory_limit` and the test after it in `crates/protocol/tests/scheduler.rs`.
 - **Cost:** One more attempt after a restart with any other limit.
-- **Open:** `known_issue_a_waiting_run_is_repeated_once_disk_space_is_freed` shows what remains.
+- **Later:** A [new rule](../../design/exhausted-runs.md) compares capacities, disk space included.

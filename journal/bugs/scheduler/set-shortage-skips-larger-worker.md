@@ -4,7 +4,6 @@
 - **Symptom:** On workers of 1000, 60 and 60 MiB, a search on sets sometimes ended as out of memory, although it fits the first one alone.
 - **Cause:** Every member reports a shortage of the sets, and the leader took the first reporter for the one that lacked memory.
 - **Fix:** If the reporter is among the largest workers, the run is repeated without the smallest.
-- **Limit:** If the first reporter is the leader, the run is repeated without it, even if it is the only large worker.
 - **Test:** `a_run_is_repeated_without_the_smallest_workers_although_the_largest_reports_first` in `crates/protocol/tests/scheduler.rs`.
 - **Cost:** On unequal workers, a run that exhausts a large one also takes those further attempts.
-- **Open:** `known_issue_a_run_is_repeated_on_a_leader_that_is_the_only_large_worker` shows what remains.
+- **Later:** A leader that was the only large worker was still skipped, until the [rule was replaced](../../design/exhausted-runs.md).

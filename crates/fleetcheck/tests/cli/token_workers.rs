@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::builds::{OTHER_BUILD_ID, create_other_build};
 use crate::local_cluster::{CLUSTER, TestCluster, assert_same_result, list_worker_states};
 use crate::support::{
-    COUNTER, ChildGuard, OUTBOX, Output, Sandbox, TINY, assert_contains, wait_until,
+    COUNTER, ChildGuard, LONG_RUNNING, OUTBOX, Output, Sandbox, TINY, assert_contains, wait_until,
 };
 
 const FLAT: &str = "--skip-liveness --search levels --space flat";
@@ -48,6 +48,21 @@ fn wait_for_workers(cluster: &TestCluster, count: usize) -> Vec<WorkerStatus> {
         workers.len() == count
     });
     workers
+}
+
+fn copy_directory(sandbox: &Sandbox, source: &str, destination: &str) {
+    let mut command = Command::new("cp");
+    command
+        .args(["-rT", source, destination])
+        .current_dir(sandbox.get_path(""));
+    assert!(command.status().unwrap().success());
+}
+
+/// Kills all members, calls `change_disks`, and starts them again.
+fn restart_members(cluster: &mut TestCluster, change_disks: impl FnOnce()) {
+    (0..3).for_each(|node| cluster.kill_node(node));
+    change_disks();
+    (0..3).for_each(|node| cluster.restart_node(node));
 }
 
 fn terminate_worker(worker: &ChildGuard) {
@@ -98,10 +113,7 @@ fn a_run_survives_its_leader_a_reused_address_and_a_cloned_data_directory() {
     let run = cluster.submit_run(&options);
     cluster.wait_for_hits(3);
 
-    let mut copy = Command::new("cp");
-    copy.args(["-r", "worker-0", "clone"])
-        .current_dir(sandbox.get_path(""));
-    assert!(copy.status().unwrap().success());
+    copy_directory(&sandbox, "worker-0", "clone");
     drop(victim);
     workers.push(start_worker(&sandbox, "clone", &statuses[0].address));
     cluster.kill_node(cluster.get_status().leader.node_id as usize);
@@ -278,9 +290,37 @@ fn a_revoked_token_is_dropped_from_its_run_and_stays_refused_after_a_restart() {
         (runtime.block_on(connection)).is_err_and(|error| error.to_string().contains("revoked"))
     });
 
-    (0..3).for_each(|node| cluster.kill_node(node));
-    (0..3).for_each(|node| cluster.restart_node(node));
+    restart_members(&mut cluster, || {});
     wait_for_workers(&cluster, 1);
     let output = sandbox.run_command(&format_command("revoked", "127.0.0.1:0"), 2);
     assert_contains(&output.stderr, "revoked");
+}
+
+/// All members return with old disks, so their log repeats run ids and terms.
+#[test]
+fn a_worker_with_a_run_of_a_lost_history_serves_the_run_that_gets_its_id() {
+    let sandbox = Sandbox::new(LONG_RUNNING);
+    sandbox.write_file("counter.m", COUNTER);
+    let mut cluster = start_cluster(&sandbox);
+    let _worker = start_worker(&sandbox, "worker", "127.0.0.1:0");
+    restart_members(&mut cluster, || {
+        copy_directory(&sandbox, "cluster", "image")
+    });
+    let first_term = cluster.get_status().leader.term;
+    while cluster.get_status().leader.term < first_term + 4 {
+        restart_members(&mut cluster, || {});
+    }
+    let lost_run = cluster.submit_run("");
+    wait_until(|| wait_for_workers(&cluster, 1)[0].metrics.owned_state_count > 0);
+
+    restart_members(&mut cluster, || {
+        copy_directory(&sandbox, "image", "cluster")
+    });
+    wait_for_workers(&cluster, 1);
+    let result = cluster.run_command("check counter.m", 0);
+    assert_eq!(
+        (&result["run_id"], &result["states"]),
+        (&lost_run.into(), &4.into())
+    );
+    assert_contains(&sandbox.read_file("worker.log"), "the log was rolled back");
 }

@@ -31,7 +31,7 @@ An attempt that lost a worker, shared one or started on fewer proves nothing, an
 It ends, because each conclusive attempt adds a capacity that later ones must exceed by a margin: an eighth for the least memory and
 for the memory of token workers, and a factor of two for disk space. The memory of the cluster file's workers has no margin, so one
 returning worker of 60 still counts. Lost token workers excuse only two attempts. Without that bound, the simulated run that fits no allocation
-was still being repeated after an hour. With it, it is repeated at most four times.
+was repeated 16 times, until an attempt happened to lose nobody. With it, it is repeated at most four times.
 
 ## What changed for users
 

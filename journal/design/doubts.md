@@ -101,13 +101,15 @@ Of 307 rows, with 12 s each:
 Two rows with a `CHOOSE` among permuted values and the small Nano are settled. Eight others with a `SYMMETRY` or `VIEW` are confirmed without them. No row has a hidden violation.
 Three rules keep spurious doubts away, each with a test: `Init`, messages, and folds by a commutative operator. A sum by recursion over `CHOOSE` is still a doubt.
 
-The random test has 150 specifications with both reductions. Each has the verdict of its unreduced search, and each hidden violation has a doubt.
+The random test has 150 specifications with both reductions. Each has the verdict of its unreduced search, and each hidden violation has a doubt. Twelve hide one, and the test fails if the analysis of views ignores the guards.
 
 ## What an independent test found
 
 A remark had been advice, so nothing had tested that none is lost. Once it decides a verdict, each gap is a false "verified":
 
-- A thread reported a remark once. If that round was interrupted by the loss of a worker, the next epoch did not repeat it. A thread now keeps its remarks.
 - Remarks were collected only from expanded states, so the invariants in the level at `--max-depth` gave none.
 - A constant that cannot be evaluated, such as `[holder : {Leader}, term : Nat]`, counted as fixed. The search for moved constants also cached "none" for
   a definition whose recursion it had cut. It is now a worklist that enters every constant without a value.
+
+A wrong guess: an expander reports each remark once, so a round that is lost with a worker seemed to lose it, and a commit added a set of remarks to each thread.
+Its test passed without it, because `Findings::drain_from` already leaves the remarks with the thread. The set is gone, and the test stays.

@@ -104,18 +104,23 @@ impl Outbox for NoPeers {
 #[test]
 fn a_doubt_survives_the_loss_of_the_round_in_which_it_arose() {
     let module = r"---- MODULE Leader ----
-EXTENDS TLC
-CONSTANTS Nodes, First
-VARIABLE owner
-Init == owner = First
-Next == owner' \in Nodes \/ owner' = First
+EXTENDS Integers, TLC
+CONSTANT Nodes
+VARIABLES clock, owner
+Init == clock = <<0, 0, 0>> /\ owner = {}
+Next == \/ \E i \in 1..3 : clock[i] < 20 /\ clock' = [clock EXCEPT ![i] = @ + 1] /\ UNCHANGED owner
+        \* No sample reaches this step.
+        \/ clock = <<19, 2, 17>> /\ (CHOOSE node \in Nodes : clock[1] > 0) \in Nodes /\ UNCHANGED <<clock, owner>>
 Swaps == Permutations(Nodes)
 ====";
     let mut spec = RunSpec::new("Leader.tla", module);
     spec.config = Some(SourceFile {
         name: "Leader.cfg".into(),
-        text: "INIT Init NEXT Next SYMMETRY Swaps CONSTANTS Nodes = {a, b} First = a".into(),
+        text: "INIT Init NEXT Next SYMMETRY Swaps CONSTANT Nodes = {a, b} CHECK_DEADLOCK FALSE"
+            .into(),
     });
+    // Each level is then a round.
+    spec.options.full_width = true;
     let job = prepare(&spec).unwrap();
     for lost_round in 0.. {
         let engine = Engine::new(job.get_problem(), Resources::new(1, u64::MAX)).unwrap();

@@ -57,8 +57,8 @@ impl Findings {
         }
     }
 
-    /// Moves the contents of `other` into `self`. The covers stay in `other` too, because a
-    /// memoized evaluation hits them only once.
+    /// Moves the contents of `other` into `self`. The covers and the remarks stay in `other` too, because
+    /// a memoized evaluation reports them only once, and the round may be lost.
     pub fn drain_from(&mut self, other: &mut Self) {
         self.state_weight += std::mem::take(&mut other.state_weight);
         let successor_count = std::mem::take(&mut other.max_successor_count);

@@ -1,6 +1,5 @@
 //! Checks and expands batches of whole states with native code.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fleetcheck_flat::specialize_constant;
@@ -21,8 +20,6 @@ pub struct BatchEvaluator {
     can_move: Vec<bool>,
     stuck_states: [Vec<u64>; 2],
     deadlock_expansion: Expansion,
-    /// The expander reports each once, but the findings of an interrupted round are discarded.
-    remarks: BTreeSet<String>,
 }
 
 impl BatchEvaluator {
@@ -41,7 +38,6 @@ impl BatchEvaluator {
             can_move: Vec::new(),
             stuck_states: Default::default(),
             deadlock_expansion: Expansion::default(),
-            remarks: BTreeSet::new(),
         }
     }
 
@@ -96,10 +92,7 @@ impl BatchEvaluator {
             self.find_deadlocks(states, findings);
         }
         if visit.is_checked {
-            self.remarks.extend(self.batch.expander.take_remarks());
-            if !self.remarks.is_subset(&findings.statistics.remarks) {
-                (findings.statistics.remarks).extend(self.remarks.iter().cloned());
-            }
+            (findings.statistics.remarks).extend(self.batch.expander.take_remarks());
         }
         // A stop leaves the expansion incomplete.
         Ok(self.compiled.check_abort()?)

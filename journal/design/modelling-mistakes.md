@@ -32,3 +32,4 @@ Sampling and learning look ahead. So a violation lists no such doubt. A search t
 
 The cost is a lookup in branches that correct specifications never take. `tla_results::only_the_mistakes_in_reachable_states_are_doubts` has two rare mistakes,
 two that need an unreachable combination and one that needs an absent element, in both spaces and on a cluster.
+With a planted bug that lets speculations record mistakes, the test reported all three false ones on sets.

@@ -10,4 +10,4 @@
   TLC skips it by the order in which it tests the nodes of its tableau: with the state premise `x = 5` instead, it reports the error.
 - **Rejected:** Reporting an error in a temporal predicate only if the verdict depends on it, and never evaluating the items for `DOMAIN`. Both turn errors that TLC reports into exit code 0. The remaining alarms name an expression that has no value.
 - **Other direction:** 62 tests for which TLC exits with an evaluation error or a refusal are verified. By their descriptions, most belong to the differences of `docs/tla.md`, such as tautologies and `[A]_v` on a stuttering step.
-- **Test:** The last groups of `actions.txt`, `values.txt` and `temporal.txt` in `tla-conformance`, and new productions of the differential generator.
+- **Test:** The last groups of `actions.txt`, `values.txt` and `temporal.txt` in `tla-conformance`, and new productions of the differential generator. A planted bug in the compiled `DOMAIN` failed on 10 seeds of the long differential test, and on none of the quick one.

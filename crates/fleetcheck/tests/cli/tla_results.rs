@@ -566,3 +566,22 @@ Small == n < 2"#;
     crate::support::assert_contains(&output.stderr, "[stale-translation]");
     sandbox.run_command("replay Main.tla schedule.json --allow stale-translation", 0);
 }
+
+#[test]
+fn replay_doubts_an_ineffective_entry_only_in_a_changed_configuration() {
+    let body = "CONSTANT Step\nVARIABLE n\nLimit == 2\nInit == n = 0\nNext == n' = Step\nSmall == n < Limit";
+    let config = "INIT Init NEXT Next INVARIANT Small CONSTANT Step = 1";
+    let sandbox = create_sandbox(body, config);
+    sandbox.run_command(
+        "check Main.tla --const Step=2 --schedule-out schedule.json",
+        1,
+    );
+    sandbox.write_file(
+        "Main.tla",
+        sandbox.read_file("Main.tla").replace("n' = Step", "n' = 1"),
+    );
+    sandbox.run_command("replay Main.tla schedule.json", 0);
+    sandbox.write_file("Other.cfg", format!("{config} Limti = 1"));
+    let output = sandbox.run_command("replay Main.tla schedule.json --config Other.cfg", 2);
+    crate::support::assert_contains(&output.stderr, "[ineffective-input]");
+}

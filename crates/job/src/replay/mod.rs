@@ -106,13 +106,15 @@ fn run_replay(
         report.outcome,
         ReplayStatus::Gone | ReplayStatus::NotApplicable
     ) {
-        // A fix often leaves a constant of the schedule without effect, so that is no doubt here.
+        // A fix often leaves an input of the schedule without effect, so only a new configuration is in doubt.
+        let saved_text = schedule.config.as_deref().unwrap_or_default().join("\n");
+        let new_config = (spec.config.as_ref())
+            .filter(|it| !it.text.trim_end().lines().eq(saved_text.trim_end().lines()));
         let mut outline = model.get_outline().clone();
-        (outline.doubts).retain(|it| {
-            matches!(
-                it.name,
-                DoubtName::StaleTranslation | DoubtName::JavaOperator
-            )
+        outline.doubts.retain(|doubt| match doubt.name {
+            DoubtName::StaleTranslation | DoubtName::JavaOperator => true,
+            DoubtName::IneffectiveInput => new_config.is_some_and(|it| it.name == doubt.file),
+            _ => false,
         });
         spec.options.refuse_doubts(&outline)?;
     }

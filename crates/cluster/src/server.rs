@@ -95,14 +95,17 @@ impl Server {
             Request::LocateLeader { .. } => Ok(Response::IsLeader),
             Request::SelectRuns(mut selection) => {
                 if let Selection::Runs(handles) = &mut selection {
-                    *handles = self.resolve_handles(handles).await?;
+                    let state = self.get_state();
+                    for handle in handles {
+                        *handle = state.ids.resolve_handle(*handle)?;
+                    }
                 }
                 self.select_runs(selection).await.map(Response::Selected)
             }
             Request::DeleteRuns(handles) => self.delete_runs(handles).await,
             Request::Submit(submission) => self.submit_run(submission).await,
             Request::GetRun { run, wait } => {
-                let run = self.resolve_handles(&[run]).await?[0];
+                let run = self.get_state().ids.resolve_handle(run)?;
                 self.wait_for_run(run, wait.min(IDLE_TIMEOUT)).await
             }
             Request::Cancel(run) => self.cancel_run(run).await,
@@ -148,7 +151,6 @@ impl Server {
                 submitted_at_ms: get_unix_time_ms(),
                 ..Submission::clone(&submission)
             }),
-            term: 0,
         };
         let id = self.member.propose_command(command).await?;
         let state = self.get_state();
@@ -194,21 +196,6 @@ impl Server {
         };
         self.propose_if_active(command).await?;
         self.get_run(run).await
-    }
-
-    /// Returns `handles` with the current ids of their runs.
-    async fn resolve_handles(&self, handles: &[RunHandle]) -> Result<Vec<RunHandle>, RequestError> {
-        let (state, handles) = (self.get_state(), handles.to_vec());
-        let resolve = move |store: &Store| {
-            let handles = handles
-                .into_iter()
-                .map(|it| store.resolve_handle(&state, it));
-            let handles = handles.collect::<anyhow::Result<Vec<_>>>()?.into_iter();
-            Ok(handles
-                .map(|it| state.ids.resolve_handle(it))
-                .collect::<Result<_, _>>())
-        };
-        Ok(self.member.read_store(resolve).await??)
     }
 
     fn get_state(&self) -> Arc<LogState> {

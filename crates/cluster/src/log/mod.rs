@@ -2,7 +2,6 @@
 
 mod deletion;
 mod handle;
-mod origins;
 mod recent_requests;
 mod restore;
 mod run;
@@ -12,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 pub use deletion::{Selection, SelectionError};
 pub use handle::RunHandle;
-pub use origins::{Deletions, ExportedRun, RunOrigins};
 pub use restore::{IdTable, RestoreAction, RestoredRun, UsedIds};
 pub use run::*;
 pub use state::*;

@@ -9,10 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::deletion::Tombstones;
 use super::recent_requests::RecentRequests;
-use super::{
-    Deletions, Ending, ExportedRun, IdTable, Outcome, RestoredRun, Run, RunHandle, RunOrigins,
-    Submission, UsedIds,
-};
+use super::{Ending, IdTable, Outcome, RestoredRun, Run, RunHandle, Submission, UsedIds};
 use crate::net::TokenId;
 use crate::{NodeId, RunId};
 
@@ -30,9 +27,6 @@ pub enum Command {
         /// In the command, so that a change of the limit never changes how a log replays.
         #[serde(default = "get_version_1_queue_length")]
         max_queue_length: usize,
-        /// The term of the leader. See [`RunOrigins`].
-        #[serde(default)]
-        term: u64,
     },
     Cancel {
         run: RunId,
@@ -72,13 +66,7 @@ pub enum Command {
         result: EarlyViolation,
     },
     /// Discards what builds other than `build_id` computed for the runs that have not ended.
-    ResetRuns {
-        build_id: String,
-    },
-    /// Adds a run of a diverged log under the next id, unless this log has or had that run.
-    ImportRun(Arc<ExportedRun>),
-    /// Applies the deletions of a diverged log to the runs that are imported, now or later.
-    ImportDeletions(Deletions),
+    ResetRuns { build_id: String },
     /// As `DeleteRuns`, which log formats 1 and 2 have instead. The log keeps the checksums.
     DeleteHandles(Vec<RunHandle>),
     /// Begins a restore. `time_ms` is the leader's clock, or `None` if the source has assigned no later id.
@@ -105,7 +93,6 @@ impl Command {
         Self::Submit {
             submission: Arc::new(submission),
             max_queue_length: MAX_QUEUE_LENGTH,
-            term: 0,
         }
     }
 }
@@ -159,8 +146,6 @@ pub struct LogState {
     #[serde(default)]
     pub recent_requests: RecentRequests,
     #[serde(default)]
-    pub origins: Arc<RunOrigins>,
-    #[serde(default)]
     pub ids: Arc<IdTable>,
     #[serde(default)]
     pub is_sealed: bool,
@@ -200,20 +185,11 @@ impl LogState {
             Command::Submit {
                 submission,
                 max_queue_length,
-                term,
             } => {
                 let id = self.last_run_id + 1;
                 self.enqueue_run(Run::new(id, submission.clone()), max_queue_length)?;
                 self.recent_requests.insert_response(&submission, Some(id));
-                Arc::make_mut(&mut self.origins).insert_submission(id, term);
                 (id, None)
-            }
-            Command::ImportRun(exported) => return self.import_run(&exported),
-            Command::ImportDeletions(deletions) => {
-                let ids = Arc::make_mut(&mut self.origins).import_deletions(deletions);
-                self.queue.retain(|run| !ids.contains(&run.id));
-                self.deleted_runs.extend(ids);
-                (self.last_run_id, None)
             }
             Command::DeleteRuns(ids) => {
                 let is_unfinished = self.queue.iter().any(|run| ids.contains(&run.id));
@@ -300,31 +276,6 @@ impl LogState {
         })
     }
 
-    pub fn export_run(&self, run: Run) -> ExportedRun {
-        self.origins.export_run(run)
-    }
-
-    pub fn export_deletions(&self) -> Deletions {
-        (self.origins).export_deletions(&self.deleted_runs, &self.tombstones)
-    }
-
-    fn import_run(&mut self, exported: &ExportedRun) -> Result<Effect, Rejection> {
-        let run_id = self.last_run_id + 1;
-        let run = Run {
-            id: run_id,
-            ..exported.run.clone()
-        };
-        let ended_run = if run.outcome.is_some() {
-            self.last_run_id = run_id;
-            Some(run)
-        } else {
-            self.enqueue_run(run, MAX_QUEUE_LENGTH)?;
-            None
-        };
-        Arc::make_mut(&mut self.origins).insert_import(run_id, exported);
-        Ok(Effect { run_id, ended_run })
-    }
-
     /// Replaces the active run `id` with `ended_run`, which is the same run in another log.
     pub fn complete_run(&mut self, id: RunId, ended_run: &Run) -> Result<Effect, Rejection> {
         self.queue.remove(self.find_index(id)?);
@@ -338,7 +289,7 @@ impl LogState {
     }
 
     /// The id of `run` must be unused.
-    pub(super) fn enqueue_run(
+    pub(crate) fn enqueue_run(
         &mut self,
         run: Run,
         max_queue_length: usize,

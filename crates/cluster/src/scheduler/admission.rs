@@ -50,7 +50,6 @@ mod tests {
             let command = Command::Submit {
                 max_queue_length: compute_max_queue_length(&state, Some(memory_limit), &submission),
                 submission: Arc::clone(&submission),
-                term: 0,
             };
             state.apply_command(command).ok()
         };

@@ -7,53 +7,15 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use redb::ReadableTable;
-use serde::Deserialize;
-use serde::de::IgnoredAny;
 use tempfile::TempDir;
 
 use super::backup_file::{MAGIC, load_backup};
-use super::tables::ENTRIES;
-use super::{ForeignLog, LOCAL_OWNER, Store, decode_row};
+use super::replay::replay_log;
+use super::{ForeignLog, LOCAL_OWNER, Store};
 use crate::RunId;
 use crate::log::{Command, LogState, Outcome, RestoredRun, Run, RunHandle, UsedIds};
 
 const REDB_MAGIC: &[u8] = b"redb";
-
-/// The parts of the types of `raft` that all formats share.
-#[derive(Deserialize)]
-struct LogId {
-    index: u64,
-}
-
-#[derive(Deserialize)]
-struct SnapshotMeta {
-    last_log_id: Option<LogId>,
-}
-
-#[derive(Deserialize)]
-struct Applied {
-    runs: LogState,
-}
-
-#[derive(Deserialize)]
-struct Entry {
-    payload: EntryPayload,
-}
-
-#[derive(Deserialize)]
-enum EntryPayload {
-    Blank,
-    Normal(Payload),
-    Membership(IgnoredAny),
-}
-
-/// Every variant of the payload is an object with one field.
-#[derive(Deserialize)]
-struct Payload {
-    #[serde(rename = "Run")]
-    command: Option<Command>,
-}
 
 /// A temporary database with the runs of a file. A database cannot be opened without a write.
 pub struct LogCopy {
@@ -160,33 +122,9 @@ fn copy_file(path: &Path, copy_path: &Path) -> Result<(Store, LogState)> {
             true => error,
             false => error.context("it is truncated or damaged"),
         })?;
-    let mut state = match store.read_owner()?.as_str() {
+    let state = match store.read_owner()?.as_str() {
         LOCAL_OWNER => store.read_local_state()?,
         _ => replay_log(&store)?,
     };
-    store.convert_imports(&mut state)?;
     Ok((store, state))
-}
-
-/// Applies all entries of `store`, because its commit index is only a lower bound.
-fn replay_log(store: &Store) -> Result<LogState> {
-    let (first_index, mut state) = match store.read_record("snapshot")? {
-        Some((SnapshotMeta { last_log_id }, Applied { runs })) => {
-            (last_log_id.map_or(0, |id| id.index + 1), runs)
-        }
-        None => (0, LogState::default()),
-    };
-    let entries = store.begin_read()?.open_table(ENTRIES)?;
-    for row in entries.range(first_index..)? {
-        let (index, row) = row?;
-        let entry: Entry = decode_row(row.value())
-            .with_context(|| format!("cannot read entry {}", index.value()))?;
-        if let EntryPayload::Normal(Payload {
-            command: Some(command),
-        }) = entry.payload
-        {
-            store.apply_commands(&mut state, vec![command])?;
-        }
-    }
-    Ok(state)
 }

@@ -4,13 +4,13 @@ mod backup_file;
 mod deletion;
 #[cfg(test)]
 mod durability_tests;
-mod imports;
+mod legacy;
 mod log_copy;
+mod replay;
 mod restore;
 mod row;
 mod runs;
 mod tables;
-mod version1;
 
 use std::fs::File;
 use std::io;
@@ -111,7 +111,7 @@ impl Store {
         if version < FORMAT_VERSION {
             store.write(Durability::Immediate, |transaction| {
                 if version == 1 {
-                    version1::migrate_rows(transaction)?;
+                    legacy::migrate_version1_rows(transaction)?;
                 }
                 write_header(transaction, "version", &FORMAT_VERSION)
             })?;

@@ -5,21 +5,18 @@
 //! from a lost history. The run that gets their id replaces them, but their keys stay.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use redb::{Durability, ReadableMultimapTable, ReadableTable};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use super::imports::ImportAction;
 use super::row::{get_checksum, get_decoded_length};
 use super::tables::{KEYS, RUNS, SUMMARIES};
 use super::{DELETED_RECORD, Store, decode_row, encode_row};
 use crate::RunId;
 use crate::log::{
-    Command, Effect, ExportedRun, LogState, Rejection, Run, RunHandle, RunIdSet, RunSummary,
-    Submission,
+    Command, Effect, LogState, Rejection, Run, RunHandle, RunIdSet, RunSummary, Submission,
 };
 
 pub(super) fn decode_run_row<T: DeserializeOwned>(id: RunId, row: &[u8]) -> Result<T> {
@@ -158,7 +155,7 @@ impl Store {
         Ok(runs)
     }
 
-    /// Applies `commands` to `state`, deduplicates submissions and imports, and stores the runs that end.
+    /// Applies `commands` to `state`, deduplicates submissions and restores, and stores the runs that end.
     pub fn apply_commands(
         &self,
         state: &mut LogState,
@@ -167,19 +164,14 @@ impl Store {
         let mut ended_runs = Vec::<Run>::new();
         let mut responses = Vec::new();
         for command in commands {
-            let key = match &command {
-                Command::Submit { submission, .. } => Some(&submission.key),
-                Command::ImportRun(exported) => Some(&exported.run.submission.key),
-                _ => None,
+            let reads_ended_runs = match &command {
+                Command::Submit { submission, .. } => ended_runs
+                    .iter()
+                    .any(|run| run.submission.key == submission.key),
+                Command::ReserveIds { .. } | Command::RestoreRun { .. } => true,
+                _ => false,
             };
-            if key.is_some_and(|key| ended_runs.iter().any(|run| run.submission.key == *key))
-                || matches!(
-                    command,
-                    Command::ImportDeletions(_)
-                        | Command::ReserveIds { .. }
-                        | Command::RestoreRun { .. }
-                )
-            {
+            if reads_ended_runs {
                 self.flush_ended_runs(&mut ended_runs)?;
             }
             let result = self.apply_command(state, command)?;
@@ -192,7 +184,7 @@ impl Store {
         Ok(responses)
     }
 
-    /// The store must hold every ended run that has the key of `command`, or that it may delete.
+    /// The store must hold every ended run that `command` reads.
     fn apply_command(
         &self,
         state: &mut LogState,
@@ -220,26 +212,6 @@ impl Store {
                 Ok(create_effect(state.last_run_id))
             }
             Command::RestoreRun { run, time_ms } => self.restore_run(state, run, *time_ms)?,
-            Command::ImportRun(exported) => match self.plan_import(state, exported)? {
-                Some(ImportAction::Insert) => state.apply_command(command),
-                Some(ImportAction::InsertSecondRun) => {
-                    let mut exported = ExportedRun::clone(exported);
-                    exported.origin.is_second_run = true;
-                    state.apply_command(Command::ImportRun(exported.into()))
-                }
-                Some(ImportAction::Finish(target)) => {
-                    Arc::make_mut(&mut state.origins).insert_alias(exported, target);
-                    state.complete_run(target.id, &exported.run)
-                }
-                Some(ImportAction::Alias(target)) => {
-                    Arc::make_mut(&mut state.origins).insert_alias(exported, target);
-                    Ok(create_effect(target.id))
-                }
-                None => Ok(create_effect(state.last_run_id)),
-            },
-            Command::ImportDeletions(deletions) => {
-                self.import_deletions(state, deletions.clone())?
-            }
             _ => state.apply_command(command),
         })
     }

@@ -62,6 +62,26 @@ impl<'a> TestCluster<'a> {
         }
     }
 
+    /// Starts only `members` of the existing cluster file, without a launcher.
+    pub fn start_members(sandbox: &'a Sandbox, members: &[usize]) -> Self {
+        let config = ClusterConfig::load(&sandbox.get_path("cluster")).unwrap();
+        let nodes = config.nodes.into_iter().enumerate();
+        let nodes = nodes.map(|(index, node)| LaunchedNode {
+            role: node.role,
+            pid: 0,
+            data_dir: sandbox.get_path(&format!("cluster/node-{index}")),
+            address: node.address,
+        });
+        let mut cluster = Self {
+            sandbox,
+            nodes: nodes.collect(),
+            workers: Vec::new(),
+            processes: Vec::new(),
+        };
+        members.iter().for_each(|&node| cluster.restart_node(node));
+        cluster
+    }
+
     /// Runs a command on this cluster with `--json`, asserts its exit code and returns its output.
     #[track_caller]
     pub fn run_command(&self, arguments: &str, expected_exit_code: i32) -> Value {

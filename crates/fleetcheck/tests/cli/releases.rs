@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use fleetcheck_cluster::log::RunHandle;
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -134,12 +135,54 @@ fn verify_restore(name: &str) {
     assert_runs(&cluster, &expected);
 }
 
+/// Starts the members on their old data directories, and on a loopback host of their own.
+fn verify_upgrade(name: &str) {
+    let (sandbox, expected) = unpack_fixture(name);
+    let [high, low, ..] = std::process::id().to_le_bytes();
+    let host = format!(
+        "127.{}.{high}.{}:",
+        low % 254 + 1,
+        std::process::id() / 65536 + 1
+    );
+    let cluster_file = sandbox.read_file("cluster/cluster.toml");
+    sandbox.write_file(
+        "cluster/cluster.toml",
+        cluster_file.replace("127.0.0.1:", &host),
+    );
+    let old_log = fs::read(sandbox.get_path("cluster/node-0/log.redb")).unwrap();
+    let cluster = TestCluster::start(&sandbox, 2);
+    assert_runs(&cluster, &expected);
+    let members = cluster.get_status().members;
+    assert!(members.iter().map(|member| member.node_id).eq([0, 2, 3]));
+    let last_id = expected.queued_handle.parse::<RunHandle>().unwrap().id;
+    assert_eq!(
+        cluster.run_command("check model.m", 0)["run_id"],
+        last_id + 1
+    );
+    let output = cluster.run_command("cluster restore backup/log.redb cluster/node-0/log.redb", 0);
+    assert_eq!(output["added_count"], 0);
+    assert_eq!(
+        fs::read(sandbox.get_path("cluster/node-0/log.redb")).unwrap(),
+        old_log
+    );
+}
+
 macro_rules! test_release {
     ($module:ident, $commit:literal) => {
         mod $module {
             #[test]
             fn a_local_log_opens() {
                 super::verify_local_log(concat!($commit, "-all"));
+            }
+
+            #[test]
+            fn a_cluster_that_has_changed_its_nodes_is_upgraded() {
+                super::verify_upgrade(concat!($commit, "-all"));
+            }
+
+            #[test]
+            fn a_cluster_whose_workers_did_not_vote_is_upgraded() {
+                super::verify_upgrade(concat!($commit, "-coordinators"));
             }
 
             #[test]

@@ -268,3 +268,18 @@ fn every_prefix_and_every_flipped_byte_of_a_backup_is_refused() {
         );
     }
 }
+
+#[test]
+fn the_id_of_an_alias_is_ambiguous_if_another_run_has_it() {
+    let [mut first, mut second, mut third] = [(); 3].map(|()| TestLog::replay(&[]));
+    let (path, mut rng) = (first.directory.path().join("backup"), Rng::with_seed(0));
+    let alias = first.submit_run().get_handle();
+    second.submit_run();
+    second.restore_backup(&first.write_backup(path.clone()), 1000, &mut rng);
+    // Only the run with the alias is restored, so no id of a run diverges.
+    let commands = third.list_restore_commands(&second.write_backup(path), 2000);
+    let own_run = third.submit_run();
+    third.apply_command(commands.last().unwrap().clone());
+    assert_eq!(third.find_run(own_run.id.into()), None);
+    assert!(third.find_run(alias).is_some() && third.find_run(own_run.get_handle()).is_some());
+}

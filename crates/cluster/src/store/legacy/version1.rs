@@ -12,12 +12,12 @@ use redb::{ReadableTable, TableDefinition, WriteTransaction};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::row::{decode_postcard_row, encode_row};
-use super::tables::{ENTRIES, KEYS, RECORDS, RUNS, SUMMARIES};
+use crate::store::row::{decode_postcard_row, encode_row};
+use crate::store::tables::{ENTRIES, KEYS, RECORDS, RUNS, SUMMARIES};
 
 const VERSION_1_KEYS: TableDefinition<&str, u64> = TableDefinition::new("keys");
 
-pub fn migrate_rows(transaction: &WriteTransaction) -> Result<()> {
+pub fn migrate_version1_rows(transaction: &WriteTransaction) -> Result<()> {
     transcode_table::<Entry>(transaction, ENTRIES)?;
     transcode_table::<Run>(transaction, RUNS)?;
     transcode_table::<RunSummary>(transaction, SUMMARIES)?;

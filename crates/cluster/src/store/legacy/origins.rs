@@ -5,17 +5,15 @@
 //! a deleted run, and costs one range per leader.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveMap;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
-use super::deletion::Tombstones;
-use super::{Run, RunHandle, RunIdSet};
 use crate::RunId;
+use crate::log::{Run, RunHandle, RunIdSet};
 
 /// The identities of deleted runs.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 pub struct Deletions {
     /// First ids, by the term of the submission.
     by_term: BTreeMap<u64, RunIdSet>,
@@ -24,10 +22,6 @@ pub struct Deletions {
 }
 
 impl Deletions {
-    pub fn is_empty(&self) -> bool {
-        self.by_term.is_empty() && self.without_term.is_empty()
-    }
-
     /// Whether this has the run that has `id` and `origin`.
     fn contains_run(&self, id: RunId, origin: &Origin) -> bool {
         let (term, first_id) = origin.get_identity(id);
@@ -37,7 +31,7 @@ impl Deletions {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Origin {
     /// The term of the submission, or 0 in log formats 1 and 2.
     term: u64,
@@ -71,12 +65,10 @@ impl Origin {
 }
 
 /// A run of a diverged log, with its id and its origin in that log.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct ExportedRun {
     pub run: Run,
     pub origin: Origin,
-    /// The term of the leader that imports the run.
-    pub import_term: u64,
     aliases: Vec<Alias>,
 }
 
@@ -89,7 +81,7 @@ impl ExportedRun {
 }
 
 /// A run of a diverged log that was not imported, because `target` is that run or its retry.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 struct Alias {
     handle: RunHandle,
     origin: Origin,
@@ -105,31 +97,18 @@ impl Alias {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 pub struct RunOrigins {
     /// A missing id has the default origin.
     by_id: RangeInclusiveMap<RunId, Origin>,
     /// What diverged logs have deleted. A lagging copy of such a log still holds those runs.
     imported_deletions: Deletions,
-    import_terms: RangeInclusiveMap<RunId, u64>,
     aliases: Vec<Alias>,
 }
 
 impl RunOrigins {
     pub fn get_origin(&self, id: RunId) -> Origin {
         self.by_id.get(&id).cloned().unwrap_or_default()
-    }
-
-    pub fn export_run(&self, run: Run) -> ExportedRun {
-        let (handle, mut origin) = (run.get_handle(), self.get_origin(run.id));
-        origin.checksum = handle.key_checksum.filter(|_| origin.term == 0);
-        let aliases = self.aliases.iter().filter(|alias| alias.target == handle);
-        ExportedRun {
-            run,
-            origin,
-            import_term: 0,
-            aliases: aliases.cloned().collect(),
-        }
     }
 
     pub fn insert_submission(&mut self, id: RunId, term: u64) {
@@ -146,7 +125,6 @@ impl RunOrigins {
             *offset = offset.wrapping_add(id.wrapping_sub(exported.run.id));
         }
         self.by_id.insert(id..=id, origin);
-        self.import_terms.insert(id..=id, exported.import_term);
         self.copy_aliases(exported, RunHandle::new(id, &exported.run.submission));
     }
 
@@ -202,15 +180,6 @@ impl RunOrigins {
         (self.get_origin(id).list_own_offsets()).contains(&id.wrapping_sub(previous_id))
     }
 
-    /// Returns the term of the leader that assigned `id` in this log.
-    pub fn get_assignment_term(&self, id: RunId) -> u64 {
-        (self.import_terms.get(&id).copied()).unwrap_or_else(|| self.get_origin(id).term)
-    }
-
-    pub fn is_imported(&self, id: RunId) -> bool {
-        !self.get_origin(id).id_offsets.is_empty()
-    }
-
     /// Returns the ids of the imported runs that once had `previous_id`.
     pub fn iter_imported_ids(&self, previous_id: RunId) -> impl Iterator<Item = RunId> {
         self.by_id.iter().flat_map(move |(range, origin)| {
@@ -234,22 +203,6 @@ impl RunOrigins {
                 && origin.get_identity(id) == identity
                 && (origin.is_second_run || !exported.origin.is_second_run)
         }) || (self.imported_deletions).contains_run(exported.run.id, &exported.origin)
-    }
-
-    /// Returns the identities of the `deleted_runs` that were submitted to this log. The other log may
-    /// have restored an imported one from a backup. With the term 0, only a tombstone identifies a run.
-    pub fn export_deletions(&self, deleted_runs: &RunIdSet, tombstones: &Tombstones) -> Deletions {
-        let mut deletions = Deletions::default();
-        let ids = deleted_runs.iter().flat_map(RangeInclusive::clone);
-        for id in ids.filter(|&id| !self.is_imported(id)) {
-            match self.get_origin(id).term {
-                0 => {
-                    (deletions.without_term).extend(tombstones.get_checksum(id).map(|it| (id, it)))
-                }
-                term => deletions.by_term.entry(term).or_default().insert(id..=id),
-            }
-        }
-        deletions
     }
 
     /// Records `deletions`, and returns the imported runs that are deleted. Other runs stay, because

@@ -23,4 +23,4 @@ mod worker;
 pub use fleetcheck_protocol::{NodeId, RunId};
 #[cfg(feature = "fuzzing")]
 pub use raft::fuzzing;
-pub use store::{BackupSummary, LogCopy, read_backup_cluster};
+pub use store::{BackupSummary, LogCopy};

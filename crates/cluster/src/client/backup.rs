@@ -22,12 +22,8 @@ impl Client {
     }
 
     /// Writes all runs that the cluster has at one moment of this call.
-    pub fn write_backup(
-        &mut self,
-        output: impl Write,
-        cluster_id: String,
-    ) -> Result<BackupSummary> {
-        let (mut writer, mut known_ids) = (BackupWriter::new(output, cluster_id)?, RunIdSet::new());
+    pub fn write_backup(&mut self, output: impl Write) -> Result<BackupSummary> {
+        let (mut writer, mut known_ids) = (BackupWriter::new(output)?, RunIdSet::new());
         loop {
             let request = Request::ReadBackupPage(known_ids.clone());
             let page = self.call(request, |response| match response {

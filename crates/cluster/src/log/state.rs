@@ -66,7 +66,9 @@ pub enum Command {
         result: EarlyViolation,
     },
     /// Discards what builds other than `build_id` computed for the runs that have not ended.
-    ResetRuns { build_id: String },
+    ResetRuns {
+        build_id: String,
+    },
     /// As `DeleteRuns`, which log formats 1 and 2 have instead. The log keeps the checksums.
     DeleteHandles(Vec<RunHandle>),
     /// Begins a restore. `time_ms` is the leader's clock, or `None` if the source has assigned no later id.

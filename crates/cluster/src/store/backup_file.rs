@@ -4,9 +4,7 @@
 //! and last the SHA-256 of all earlier bytes. The state selects the runs, so one that was deleted
 //! while the backup was written is not restored.
 
-use std::fs::File;
 use std::io::{self, Read, Write};
-use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use redb::Durability;
@@ -23,7 +21,6 @@ const BACKUP_VERSION: u32 = 1;
 enum Record {
     Header {
         version: u32,
-        cluster_id: String,
     },
     Run(Box<Run>),
     State {
@@ -49,15 +46,12 @@ pub struct BackupWriter<W> {
 }
 
 impl<W: Write> BackupWriter<W> {
-    pub fn new(mut output: W, cluster_id: String) -> Result<Self> {
+    pub fn new(mut output: W) -> Result<Self> {
         output.write_all(MAGIC)?;
         let hasher = Sha256::new_with_prefix(MAGIC);
         let mut writer = Self { output, hasher };
         let version = BACKUP_VERSION;
-        writer.write_record(&Record::Header {
-            version,
-            cluster_id,
-        })?;
+        writer.write_record(&Record::Header { version })?;
         Ok(writer)
     }
 
@@ -108,34 +102,16 @@ fn read_record(input: &mut impl Read, hasher: &mut Sha256) -> Result<Record> {
     decode_row(&read_bytes(length)?).context("it is damaged")
 }
 
-/// Returns the id of the cluster.
-fn read_header(input: &mut impl Read, hasher: &mut Sha256) -> Result<String> {
-    let Record::Header {
-        version,
-        cluster_id,
-    } = read_record(input, hasher)?
-    else {
+/// Verifies the backup that continues in `input` after [`MAGIC`], and inserts its runs into `store`.
+pub(super) fn load_backup(mut input: impl Read, store: &Store) -> Result<LogState> {
+    let mut hasher = Sha256::new_with_prefix(MAGIC);
+    let Record::Header { version } = read_record(&mut input, &mut hasher)? else {
         bail!("it is damaged: it has no header");
     };
     ensure!(
         version == BACKUP_VERSION,
         "it has backup format version {version}, but this checker reads only version {BACKUP_VERSION}"
     );
-    Ok(cluster_id)
-}
-
-/// Returns the id of the cluster whose backup is at `path`.
-pub fn read_backup_cluster(path: &Path) -> Result<String> {
-    let (mut file, mut prefix) = (File::open(path)?, [0; MAGIC.len()]);
-    file.read_exact(&mut prefix)?;
-    ensure!(prefix == MAGIC, "it is not a backup");
-    read_header(&mut file, &mut Sha256::new())
-}
-
-/// Verifies the backup that continues in `input` after [`MAGIC`], and inserts its runs into `store`.
-pub(super) fn load_backup(mut input: impl Read, store: &Store) -> Result<LogState> {
-    let mut hasher = Sha256::new_with_prefix(MAGIC);
-    read_header(&mut input, &mut hasher)?;
     let (state, expected_count) = loop {
         match read_record(&mut input, &mut hasher)? {
             Record::Run(run) => store.insert_runs(&[*run], Durability::None)?,

@@ -13,13 +13,14 @@ use super::backup_file::{MAGIC, load_backup};
 use super::replay::replay_log;
 use super::{ForeignLog, LOCAL_OWNER, Store};
 use crate::RunId;
-use crate::log::{Command, LogState, Outcome, RestoredRun, Run, RunHandle, UsedIds};
+use crate::log::{Command, LogState, Outcome, RestoreAction, RestoredRun, Run, RunHandle, UsedIds};
 
+const BACKUP_OWNER: &str = "backup";
 const REDB_MAGIC: &[u8] = b"redb";
 
 /// A temporary database with the runs of a file. A database cannot be opened without a write.
 pub struct LogCopy {
-    /// The node and the cluster of a database, or `backup`.
+    /// The node and the cluster of a database.
     pub owner: String,
     store: Store,
     state: LogState,
@@ -77,6 +78,24 @@ impl LogCopy {
         Ok(RestoredRun { run, aliases })
     }
 
+    pub fn is_backup(&self) -> bool {
+        self.owner == BACKUP_OWNER
+    }
+
+    /// Lists the runs whose outcome `later` lacks, although it has not deleted them.
+    pub fn list_runs_missing_from(&self, later: &Self) -> Result<Vec<RunHandle>> {
+        let mut handles = Vec::new();
+        for id in [self.list_ended_ids()?, self.list_unfinished_ids()].concat() {
+            let run = self.read_run(id)?;
+            let handle = run.run.get_handle();
+            let target = later.state.ids.find_target(handle).unwrap_or(handle);
+            let is_kept = later.state.is_deleted(target)
+                || later.store.plan_restore(&later.state, &run)?.action == RestoreAction::Skipped;
+            handles.extend((!is_kept).then_some(handle));
+        }
+        Ok(handles)
+    }
+
     /// Yields the commands with which an empty log continues this one. Each of them can be repeated.
     pub fn into_migration(self, build_id: &str) -> impl Iterator<Item = Result<Command>> + use<> {
         let (ids, reservation) = match self.list_ended_ids() {
@@ -105,7 +124,7 @@ fn copy_file(path: &Path, copy_path: &Path) -> Result<(Store, LogState)> {
     let (mut input, mut prefix) = (BufReader::new(File::open(path)?), Vec::new());
     (input.by_ref().take(MAGIC.len() as u64)).read_to_end(&mut prefix)?;
     if prefix == MAGIC {
-        let store = Store::open(copy_path, "backup")?;
+        let store = Store::open(copy_path, BACKUP_OWNER)?;
         let state = load_backup(input, &store)?;
         return Ok((store, state));
     }

@@ -26,7 +26,7 @@ use redb::{
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::backup_file::{BackupSummary, BackupWriter, read_backup_cluster};
+pub use self::backup_file::{BackupSummary, BackupWriter};
 pub use self::deletion::remove_runs;
 pub use self::log_copy::LogCopy;
 use self::row::{decode_postcard_row, encode_postcard_row};

@@ -1,13 +1,13 @@
 //! `fleetcheck cluster backup` and `fleetcheck cluster restore`.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::BufWriter;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use fleetcheck_cluster::LogCopy;
 use fleetcheck_cluster::log::{RestoreAction, RunSummary};
-use fleetcheck_cluster::{LogCopy, read_backup_cluster};
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
@@ -19,7 +19,7 @@ use crate::output::status::format_table;
 #[derive(Args, Debug)]
 #[command(after_help = "Example:\n  fleetcheck cluster backup runs.backup --cluster cluster.toml")]
 pub struct BackupArguments {
-    /// The file to write. It replaces only an earlier backup of this cluster
+    /// The file to write. It replaces a backup only if the cluster has, or has deleted, all its runs
     #[arg(id = "backup", value_name = "FILE")]
     path: PathBuf,
     /// First make the cluster refuse every change, for good, in order to move its runs to another one
@@ -53,40 +53,79 @@ pub struct RestoreArguments {
     json: bool,
 }
 
-/// Returns the file that `path` leads to, and a temporary file beside it.
-fn prepare_output(path: &Path, cluster_id: &str) -> Result<(PathBuf, NamedTempFile)> {
-    let mut target = path.to_owned();
-    if let Ok(metadata) = path.metadata() {
-        ensure!(metadata.is_file(), "it is not a regular file");
-        // A scheduled backup of a new cluster must not replace the last one of a lost cluster.
+/// A new backup, which gets its name only once it is complete.
+struct BackupOutput {
+    /// With symbolic links resolved.
+    path: PathBuf,
+    temporary_file: NamedTempFile,
+    previous_backup: Option<LogCopy>,
+}
+
+impl BackupOutput {
+    fn create(path: &Path) -> Result<Self> {
+        let path = path.canonicalize().unwrap_or_else(|_| path.to_owned());
+        let directory = path.with_file_name(".");
+        let metadata = path.metadata().ok();
         ensure!(
-            metadata.len() == 0 || read_backup_cluster(path).is_ok_and(|id| id == cluster_id),
-            "it exists, and is not a backup of this cluster; move it, or name another file"
+            metadata.iter().all(Metadata::is_file),
+            "it is not a regular file"
         );
-        target = path.canonicalize()?;
+        let temporary_file = NamedTempFile::with_prefix_in(".fleetcheck-", &directory)?;
+        let previous_backup = (metadata.filter(|metadata| metadata.len() > 0))
+            .map(|_| LogCopy::open(&path, &directory))
+            .transpose()
+            .context("it exists; move it, or name another file")?;
+        ensure!(
+            previous_backup.iter().all(LogCopy::is_backup),
+            "it is a log; name another file"
+        );
+        Ok(Self {
+            path,
+            temporary_file,
+            previous_backup,
+        })
     }
-    let file = NamedTempFile::with_prefix_in(".fleetcheck-", target.with_file_name("."))?;
-    Ok((target, file))
+
+    /// After a disaster, a scheduled backup must not replace the only copy of the lost runs.
+    fn verify_replacement(&self) -> Result<()> {
+        let Some(previous) = &self.previous_backup else {
+            return Ok(());
+        };
+        let current = LogCopy::open(self.temporary_file.path(), &self.path.with_file_name("."))?;
+        let handles = previous.list_runs_missing_from(&current)?;
+        ensure!(
+            handles.is_empty(),
+            "it holds {} runs that the cluster lacks and has not deleted, such as {}; restore it \
+             first, or name another file",
+            handles.len(),
+            handles[0]
+        );
+        Ok(())
+    }
+
+    fn persist(self) -> Result<()> {
+        self.temporary_file.as_file().sync_all()?;
+        self.temporary_file.persist(&self.path)?;
+        Ok(File::open(self.path.with_file_name("."))?.sync_all()?)
+    }
 }
 
 pub fn run_backup(arguments: &BackupArguments) -> Result<ExitStatus> {
     let path = &arguments.path;
-    let describe_failure = || format!("cannot write the backup {}", path.display());
-    let cluster_id = arguments.client.file.load_config()?.cluster_id;
+    let failure = format!("cannot write the backup {}", path.display());
+    let create_invalid = || CommandError::Invalid(failure.clone());
+    let create_incomplete = || CommandError::Incomplete(failure.clone());
     let mut client = arguments.client.create_client()?;
-    let (target, file) = (prepare_output(path, &cluster_id))
-        .with_context(|| CommandError::Invalid(describe_failure()))?;
+    let output = BackupOutput::create(path).with_context(create_invalid)?;
     if arguments.seal {
         client.seal_cluster()?;
     }
-    let write_backup = || -> Result<_> {
-        let summary = client.write_backup(BufWriter::new(file.as_file()), cluster_id)?;
-        file.as_file().sync_all()?;
-        file.persist(&target)?;
-        File::open(target.with_file_name("."))?.sync_all()?;
-        Ok(summary)
-    };
-    let summary = write_backup().with_context(|| CommandError::Incomplete(describe_failure()))?;
+    let writer = BufWriter::new(output.temporary_file.as_file());
+    let summary = client
+        .write_backup(writer)
+        .with_context(create_incomplete)?;
+    output.verify_replacement().with_context(create_invalid)?;
+    output.persist().with_context(create_incomplete)?;
     print_value(summary, arguments.json, |summary| {
         format!(
             "wrote {} runs, {} of them unfinished, to {} with checksum {}{}",

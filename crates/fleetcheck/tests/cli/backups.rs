@@ -126,8 +126,18 @@ fn the_runs_of_restored_machine_images_keep_their_handles() {
     };
     restart_nodes(&mut cluster, false);
     let violation = save_violation(&cluster);
+    let backup = fs::read(write_backup(&cluster, &sandbox, "")).unwrap();
     restart_nodes(&mut cluster, true);
     let verified = save_verified_run(&cluster);
+    assert_error(
+        &cluster,
+        "cluster backup runs.backup",
+        2,
+        get_handle(&violation),
+    );
+    assert_eq!(fs::read(sandbox.get_path("runs.backup")).unwrap(), backup);
+    assert_error(&cluster, "cluster backup image-0.redb", 2, "it is a log");
+    assert_error(&cluster, "cluster backup model.m", 2, "it exists");
     assert_eq!(violation["run_id"], verified["run_id"]);
     assert_error(
         &cluster,
@@ -145,6 +155,9 @@ fn the_runs_of_restored_machine_images_keep_their_handles() {
         assert_eq!(status["elapsed_seconds"], run["elapsed_seconds"]);
     }
     cluster.run_command("status 1", 0);
+    write_backup(&cluster, &sandbox, "");
+    cluster.run_command(&format!("delete {}", get_handle(&violation)), 0);
+    write_backup(&cluster, &sandbox, "");
     for command in ["status", "wait", "report", "cancel", "delete"] {
         assert_error(
             &cluster,
@@ -217,15 +230,6 @@ fn a_sealed_cluster_refuses_changes_and_its_successor_finishes_its_runs() {
         queued
     );
     assert_eq!(restore_file(&successor, &backup), [0, 3]);
-
-    let (content, command) = (
-        fs::read(&backup).unwrap(),
-        format!("cluster backup {}", backup.display()),
-    );
-    for command in [&command, "cluster backup model.m"] {
-        assert_error(&successor, command, 2, "is not a backup of this cluster");
-    }
-    assert_eq!(fs::read(&backup).unwrap(), content);
 }
 
 #[test]
@@ -323,9 +327,7 @@ fn a_backup_of_several_pages_is_the_log_at_one_moment() {
             save_violation(&cluster);
         }),
     };
-    let summary = cluster
-        .create_client()
-        .write_backup(&mut output, String::new());
+    let summary = cluster.create_client().write_backup(&mut output);
     assert_eq!(summary.unwrap().run_count, 4);
     sandboxes[1].write_file("runs.backup", output.content);
     assert_eq!(restore_file(&successor, "runs.backup"), [4, 0]);

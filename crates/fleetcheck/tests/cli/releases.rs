@@ -14,7 +14,7 @@ use crate::support::{Sandbox, assert_contains};
 const ARCHIVE: &[u8] = include_bytes!("../fixtures/releases/data.tar.xz");
 
 #[derive(Deserialize)]
-struct Expected {
+pub struct Expected {
     /// By handle.
     reports: BTreeMap<String, Value>,
     /// By id.
@@ -28,7 +28,7 @@ struct Expected {
 }
 
 /// Returns a sandbox with the content of the fixture `name`.
-fn unpack_fixture(name: &str) -> (Sandbox, Expected) {
+pub fn unpack_fixture(name: &str) -> (Sandbox, Expected) {
     let (sandbox, mut archive) = (Sandbox::new(""), Vec::new());
     lzma_rs::xz_decompress(&mut &*ARCHIVE, &mut archive).unwrap();
     for entry in tar::Archive::new(&archive[..]).entries().unwrap() {
@@ -54,7 +54,7 @@ fn assert_report(actual: &Value, expected: &Value, reference: &str) {
     assert_includes(actual, &expected, reference);
 }
 
-fn assert_runs(cluster: &TestCluster, expected: &Expected) {
+pub fn assert_runs(cluster: &TestCluster, expected: &Expected) {
     let running = cluster.run_command(&format!("cancel {}", expected.running_handle), 0);
     assert_eq!(running["phase"], "cancelled");
     let queued = cluster.run_command(&format!("wait {}", expected.queued_handle), 0);
@@ -135,22 +135,23 @@ fn verify_restore(name: &str) {
     assert_runs(&cluster, &expected);
 }
 
-/// Starts the members on their old data directories, and on a loopback host of their own.
-fn verify_upgrade(name: &str) {
-    let (sandbox, expected) = unpack_fixture(name);
-    let [high, low, ..] = std::process::id().to_le_bytes();
-    let host = format!(
-        "127.{}.{high}.{}:",
-        low % 254 + 1,
-        std::process::id() / 65536 + 1
-    );
+/// Gives the nodes a random loopback host, so that concurrent tests can use one fixture's ports.
+pub fn move_to_own_host(sandbox: &Sandbox) {
+    let [second, third, fourth] = [(); 3].map(|()| fastrand::u8(1..255));
+    let host = format!("127.{second}.{third}.{fourth}:");
     let cluster_file = sandbox.read_file("cluster/cluster.toml");
     sandbox.write_file(
         "cluster/cluster.toml",
         cluster_file.replace("127.0.0.1:", &host),
     );
+}
+
+/// Starts the members on their old data directories.
+fn verify_upgrade(name: &str) {
+    let (sandbox, expected) = unpack_fixture(name);
+    move_to_own_host(&sandbox);
     let old_log = fs::read(sandbox.get_path("cluster/node-0/log.redb")).unwrap();
-    let cluster = TestCluster::start(&sandbox, 2);
+    let cluster = TestCluster::start_members(&sandbox, &[0, 2, 3]);
     assert_runs(&cluster, &expected);
     let members = cluster.get_status().members;
     assert!(members.iter().map(|member| member.node_id).eq([0, 2, 3]));

@@ -74,7 +74,7 @@ impl TestLog {
     }
 
     fn write_backup(&self, path: PathBuf) -> PathBuf {
-        let mut writer = BackupWriter::new(File::create(&path).unwrap(), String::new()).unwrap();
+        let mut writer = BackupWriter::new(File::create(&path).unwrap()).unwrap();
         (self.list_ended_runs().into_iter()).for_each(|run| writer.write_run(run).unwrap());
         writer.finish(self.state.clone()).unwrap();
         path

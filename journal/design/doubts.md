@@ -99,7 +99,7 @@ Of 307 rows, with 12 s each:
 | `missing-key` | 1 | `ExceptOutsideDomain` tests that very case |
 
 Two rows with a `CHOOSE` among permuted values and the small Nano are settled. Eight others with a `SYMMETRY` or `VIEW` are confirmed without them. No row has a hidden violation.
-Three rules keep spurious doubts away, each with a test: `Init`, messages, and folds by a commutative operator. A sum by recursion over `CHOOSE` is still a doubt.
+Three rules keep spurious doubts away, each with a test: `Init`, messages, and folds by a commutative operator. A sum by recursion over `CHOOSE`, as in `MapThenSumSet`, and a maximum by a fold are still doubts.
 
 The random test has 150 specifications with both reductions. Each has the verdict of its unreduced search, and each hidden violation has a doubt. Twelve hide one, and the test fails if the analysis of views ignores the guards.
 
@@ -110,6 +110,9 @@ A remark had been advice, so nothing had tested that none is lost. Once it decid
 - Remarks were collected only from expanded states, so the invariants in the level at `--max-depth` gave none.
 - A constant that cannot be evaluated, such as `[holder : {Leader}, term : Nat]`, counted as fixed. The search for moved constants also cached "none" for
   a definition whose recursion it had cut. It is now a worklist that enters every constant without a value.
+- An `Assert` within the assignment of a hidden variable was no read. It is a property that the user wrote, so it now counts, as does a `CASE` without `OTHER`.
+- Spurious: `\A n \in Nodes : [](I(n))` is expanded into constants that a permutation moves. Its form is now examined before the expansion. That does not
+  suffice if it has a `CHOOSE`, which the expansion may evaluate unwatched. `BagUnion`, `SubBag` and `SetToSeqs` order a set without effect.
 
 A wrong guess: an expander reports each remark once, so a round that is lost with a worker seemed to lose it, and a commit added a set of remarks to each thread.
 Its test passed without it, because `Findings::drain_from` already leaves the remarks with the thread. The set is gone, and the test stays.

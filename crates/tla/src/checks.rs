@@ -90,7 +90,8 @@ pub fn apply_config(
     }
     let (mut initial_properties, mut action_properties) = (Vec::new(), Vec::new());
     let mut temporal_properties = Vec::new();
-    for Named { name, formula } in get_list(&config.properties, Level::Temporal)? {
+    let unexpanded_properties = get_list(&config.properties, Level::Temporal)?;
+    for Named { name, formula } in unexpanded_properties.clone() {
         let parts = decomposer.split_property(formula)?;
         let attach_name = |formula| Named {
             name: name.clone(),
@@ -122,6 +123,7 @@ pub fn apply_config(
         initial_properties,
         action_properties,
         temporal_properties,
+        unexpanded_properties,
         constraints: get_list(&config.constraints, Level::State)?,
         action_constraints: get_list(&config.action_constraints, Level::Action)?,
         symmetry,

@@ -2,20 +2,27 @@
 
 use crate::{
     Binder, Builtin, Expr, ExprKind, Interpreter, Level, Span, Specification, Symbol, Value,
+    is_builtin_source,
 };
 
 impl Specification {
     /// Lists the formulas whose values a `SYMMETRY` must preserve: those of the steps, the constraints and
     /// the safety properties. A search evaluates the others in every initial state.
+    /// The parts of a `PROPERTY` are omitted if its form shows that together they are symmetric: the
+    /// expansion of a quantifier gives each a constant that a permutation moves.
     pub fn list_symmetric_formulas(&self) -> Vec<&Expr> {
+        let properties = self.unexpanded_properties.iter();
+        let symmetric = properties.filter(|it| self.have_symmetric_form(vec![&it.formula]));
+        let omitted_names = Vec::from_iter(symmetric.map(|it| &it.name));
         let named = [
             &self.invariants,
             &self.action_properties,
             &self.constraints,
             &self.action_constraints,
         ];
+        let named = (named.into_iter().flatten()).filter(|it| !omitted_names.contains(&&it.name));
         (self.behavior.iter().map(|it| &it.next))
-            .chain(named.into_iter().flatten().map(|it| &it.formula))
+            .chain(named.map(|it| &it.formula))
             .collect()
     }
 
@@ -54,7 +61,21 @@ impl Specification {
     /// values. Whether an evaluation fails can still depend on it, because a quantifier stops at the
     /// first deciding value.
     pub fn is_provably_symmetric(&self) -> bool {
-        let mut pending = self.list_symmetric_formulas();
+        self.have_symmetric_form(self.list_symmetric_formulas())
+    }
+
+    /// Whether `span` lies in a built-in operator whose result does not depend on the order of its set.
+    pub fn is_order_independent(&self, span: Span) -> bool {
+        let contains_span =
+            |outer: Span| outer.file == span.file && (outer.start..outer.end).contains(&span.start);
+        is_builtin_source(&self.sources[span.file as usize])
+            && self.definitions.iter().any(|definition| {
+                matches!(&*definition.name, "BagUnion" | "SubBag" | "SetToSeqs")
+                    && contains_span(definition.body.span)
+            })
+    }
+
+    fn have_symmetric_form<'a>(&'a self, mut pending: Vec<&'a Expr>) -> bool {
         let mut is_visited = vec![false; self.definitions.len()];
         while let Some(expression) = pending.pop() {
             match &expression.kind {

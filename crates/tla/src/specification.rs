@@ -40,6 +40,8 @@ pub struct Specification {
     pub action_properties: Vec<Named<Expr>>,
     /// All other conjuncts of a `PROPERTY`.
     pub temporal_properties: Vec<Named<Temporal>>,
+    /// Each `PROPERTY` before its division into those parts.
+    pub unexpanded_properties: Vec<Named<Expr>>,
     pub constraints: Vec<Named<Expr>>,
     pub action_constraints: Vec<Named<Expr>>,
     /// Generators of the symmetry group: functions from model values to model values.

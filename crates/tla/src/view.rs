@@ -136,6 +136,9 @@ impl<'a> ReadFinder<'a> {
                     && let Some(variable) = get_variable(&target[0])
                     && self.unused.contains(&variable) =>
             {
+                if self.has_assertion(&operands[1]) {
+                    self.refuse_reads(&operands[1])?;
+                }
                 return Ok([variable].into());
             }
             ExprKind::Builtin(Unchanged, operands) => return self.list_unchanged(&operands[0]),
@@ -175,6 +178,28 @@ impl<'a> ReadFinder<'a> {
             assigned.extend(grow_stack(|| self.list_assignments(alternative))?);
         }
         Ok(assigned)
+    }
+
+    /// Whether `value` may use an `Assert` or a `CASE` without `OTHER`, by which a user states a property.
+    fn has_assertion(&self, value: &Expr) -> bool {
+        let is_assertion = |node: &Expr| {
+            matches!(
+                node.kind,
+                ExprKind::Builtin(Builtin::Assert, _) | ExprKind::Case(_, None)
+            )
+        };
+        let (mut roots, mut pending) = (vec![value], vec![value]);
+        let mut entered = HashSet::new();
+        while let Some(node) = pending.pop() {
+            if let ExprKind::Local(id, _) = &node.kind
+                && let Some(definition) = self.locals.get(id).filter(|_| entered.insert(*id))
+            {
+                roots.push(&definition.body);
+                pending.push(&definition.body);
+            }
+            node.visit_children(|child| pending.push(child));
+        }
+        (self.specification.find_used_node(roots, is_assertion)).is_some()
     }
 
     fn list_unchanged(&mut self, operand: &'a Expr) -> Result<VariableSet, HiddenRead> {

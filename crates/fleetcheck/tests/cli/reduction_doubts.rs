@@ -130,12 +130,23 @@ fn a_doubt_of_the_last_level_is_reported() {
 fn operators_that_keep_the_symmetry_are_no_doubt() {
     for invariant in [
         "BagCardinality(SetToBag(members)) <= 2",
+        r"BagUnion({SetToBag({node}) : node \in members}) = SetToBag(members)",
         r"(CHOOSE node \in Nodes : node = owner) = owner",
         r#"ToString(Cardinality(members)) # "3""#,
         "Assert(TRUE, ToString(owner))",
     ] {
         let result = check_main(&create_symmetric_sandbox(invariant, UNBOUNDED), "", 0);
         assert!(result["doubts"].is_null(), "{invariant}");
+    }
+}
+
+#[test]
+fn a_quantified_property_is_a_doubt_only_over_an_asymmetric_set() {
+    for (set, has_doubt) in [("Nodes", false), (r"{CHOOSE node \in Nodes : TRUE}", true)] {
+        let body = format!(r"TRUE  Always == \A node \in {set} : [](owner = node \/ owner # node)");
+        let sandbox = create_symmetric_sandbox(&body, &format!("{UNBOUNDED} PROPERTY Always"));
+        let result = check_main(&sandbox, "--allow symmetry", 0);
+        assert_eq!(result["doubts"].is_array(), has_doubt, "{set}");
     }
 }
 
@@ -237,6 +248,16 @@ fn a_view_is_a_doubt_only_if_something_depends_on_what_it_hides() {
         (r"sent' = sent + 1 /\ sent' = sent + 1", "TRUE", Some(5)),
         (
             r"LET next == sent + 1 IN next > 0 /\ sent' = next",
+            "TRUE",
+            Some(5),
+        ),
+        (
+            r#"sent' = IF Assert(sent >= 0, "") THEN sent + 1 ELSE 0"#,
+            "TRUE",
+            Some(5),
+        ),
+        (
+            "LET next == CASE sent >= 0 -> sent + 1 IN sent' = next",
             "TRUE",
             Some(5),
         ),

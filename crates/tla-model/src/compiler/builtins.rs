@@ -48,8 +48,13 @@ pub(super) fn compile_builtin<'a>(
         }
         return Ok(NodeKind::HigherOrder(builtin, registers, body, others));
     }
+    let operator = OrderOperator::from_builtin(builtin).filter(|_| {
+        !compiler
+            .specification
+            .is_order_independent(operands[0].span)
+    });
     let mut operands = compiler.compile_list(operands, environment, context)?;
-    if let Some(operator) = OrderOperator::from_builtin(builtin) {
+    if let Some(operator) = operator {
         let register = compiler.add_register();
         if compiler.add_order_site(operator, register) {
             operands.push(create_site_operand(&mut compiler.store, register));

@@ -49,6 +49,9 @@ Replacements are now admitted during a recovery if a member uses over half of it
 again, so there is at most one per failure. Admitting whenever the forecast shows a gain would not have helped: one worker of eight for
 the last fifth of a run saves less than a join costs.
 
+A smaller copy of that case had 11.4 million states, four token workers and `--disk-limit 24MiB`. One worker was killed at 77% of the states, and another started a second later.
+It joined 1.6 s after the loss, and the run verified without a repetition, with 20 MiB on the fullest disk. The original case was not run again.
+
 ## What remains
 
 - A member reports its files with its heartbeats, so a disk that fills quickly seems to grow when the run's files are deleted. That can cause one needless attempt of a waiting run.

@@ -82,6 +82,7 @@ The third fix to one mechanism starts with a review of its design note.
 | Note | Decision |
 |---|---|
 | [The replicated log](design/replicated-log.md) | Fixed members, a bootstrap by a client, recovery by granted votes, and the migration |
+| [Backup and restore](design/backup-and-restore.md) | A restore appends, and skips the ids that a lost cluster may have assigned |
 | [Wide voter set](design/wide-voter-set.md) | Every node of a cluster file votes, through relays |
 | [Restarted members](design/restarted-members.md) | A restarted node does not vote until it is admitted |
 | [Model of the recovery rule](design/log-recovery-model.md) | The rule is checked with old disks, delayed requests and the 20 s rule, whose limit it shows |

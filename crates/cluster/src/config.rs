@@ -21,9 +21,9 @@ pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
 const BOOTSTRAP_FILE_NAME: &str = "bootstrap";
 const BOOTSTRAP_TEXT: &str = "The first client command in this directory creates the log of the cluster, \
     and deletes this file. Do not copy it.\n";
-const LOG_FILE_NAME: &str = "log.redb";
+pub(crate) const LOG_FILE_NAME: &str = "log.redb";
 /// The log of a cluster of an earlier release, whose own log stays in [`LOG_FILE_NAME`].
-const MIGRATED_LOG_FILE_NAME: &str = "log-4.redb";
+pub(crate) const MIGRATED_LOG_FILE_NAME: &str = "log-4.redb";
 
 /// What a cluster file of version 1 or 2 says about the logs that are to be migrated.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

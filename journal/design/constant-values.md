@@ -37,6 +37,19 @@ TLC does not apply `Op = 1` within the instance from which the root module impor
 None of the 307 rows of the public corpus has a doubt of this kind. At least ten have entries that name nothing, such as `p1 = p1`, so making every unknown name a doubt would have refused them.
 Only a name that resembles a declared one is.
 
+## Following a value to its comparisons
+
+An independent, model-run test gave 16 more inputs with a false exit code 0. Half were in the configuration, where TLC passes them too: `Faults = {crash}` for
+`"crash" \in Faults`, `Buggy = true`, `Bad = MCBad`. The rules above judge a word by the value that it replaces, and only `C = "s"` counted as a comparison.
+More rules about words would not have reached them. The evidence is how the formulas use the value.
+
+So one analysis (`resolve/comparisons.rs`) follows each value through definitions, arguments, bound variables and sets, and lists what it is compared with, and whether
+it has any other use. A value is a doubt if it narrowly misses one of those, or if it is only compared and a model value meets only other kinds. Two rules need no comparison,
+since a stored value hides its uses: a model value with the name of a definition, and a `--const` that separates a constant from the set that contained it.
+
+"Never equal" alone is no evidence. `Drop = drop` beside `Faults = {crash}` is a disabled fault, and `NoLimit = none` beside `Limit = 5` an unused alternative.
+A value that is compared only with variables is still not judged.
+
 ## What was taken back
 
 - At first any text became a string if it replaced one. That turned `'read_committed'`, as a Windows shell passes it, from a syntax error into a string with quotation marks.

@@ -63,6 +63,8 @@ pub(crate) struct Override {
     pub replacement: Replacement,
     /// From `--const`.
     pub is_option: bool,
+    /// The value in the configuration that this option replaces.
+    pub replaced_value: Option<Value>,
 }
 
 #[derive(Debug)]
@@ -207,6 +209,7 @@ fn parse_override(cursor: &mut Cursor, symbols: &mut SymbolTable) -> Result<Over
             name,
             module: None,
             is_option: false,
+            replaced_value: None,
             replacement,
         });
     }
@@ -228,6 +231,7 @@ fn parse_override(cursor: &mut Cursor, symbols: &mut SymbolTable) -> Result<Over
         name,
         module,
         is_option: false,
+        replaced_value: None,
         replacement,
     })
 }

@@ -307,9 +307,8 @@ fn read_config(
     for (name, text) in constants {
         let span = add_option_source(sources, format!("--const {name}"), text);
         let value = parse_constant(text, span.file, symbols)?;
-        config
-            .overrides
-            .retain(|entry| entry.name.text != *name || entry.module.is_some());
+        let is_replaced = |it: &mut Override| it.name.text == *name && it.module.is_none();
+        let replaced = config.overrides.extract_if(.., is_replaced).last();
         config.overrides.push(Override {
             name: Name {
                 text: name.clone(),
@@ -318,6 +317,10 @@ fn read_config(
             module: None,
             replacement: Replacement::Value(value),
             is_option: true,
+            replaced_value: replaced.and_then(|entry| match entry.replacement {
+                Replacement::Value(value) => Some(value),
+                _ => None,
+            }),
         });
     }
     Ok(config)

@@ -37,7 +37,6 @@ fn a_bare_word_has_the_kind_of_the_value_that_it_replaces() {
         ),
         ("Version", "2", r#""2""#),
         ("Nodes", "{n1, n2, n3}", "{n1, n2, n3}"),
-        ("Nodes", "{1, 2}", "{1, 2}"),
         ("Levels", "{none, other}", r#"{"none", "other"}"#),
         ("Leader", "n2", "n2"),
         ("Leader", "Nil", "Nil"),
@@ -234,6 +233,64 @@ fn a_value_that_narrowly_misses_a_compared_string_is_a_doubt() {
             .stderr
             .contains(r#"compared with the string "strict""#);
         assert_eq!(has_doubt, expected_exit_code == 2, "{output:?}");
+    }
+}
+
+#[test]
+fn a_value_that_cannot_equal_what_it_was_meant_to_is_a_doubt() {
+    let (nodes, is_bad) = ("Nodes = {r1, r2}", r"\E n \in Nodes : n \in A");
+    let is_leader = r"\E n \in Nodes : n = A";
+    // The entries, the condition, the options, and whether that is a mistake.
+    for (entries, condition, options, is_mistake) in [
+        (
+            "A = {}",
+            r"\E f \in DOMAIN Cost : f \in A",
+            "'A={crash}'",
+            true,
+        ),
+        ("A = None", r"A \in DOMAIN Cost", "A=drop", true),
+        ("", "A = TRUE", "A=yes", true),
+        ("", "A = 1000", "A=1e3", true),
+        ("A = {}", is_bad, r#"'A={"r1"}'"#, true),
+        ("A = {r1}", is_bad, "'A={n1}'", true),
+        ("A = {r1}", is_bad, "'A={1}'", true),
+        ("A = r1", "x = <<A, Nodes>>", "'Nodes={1, 2}'", true),
+        (
+            r#"A = "serialisable""#,
+            r#"A \in {"serializable"}"#,
+            "",
+            true,
+        ),
+        ("A = serializable", r#"A \in {"serializable"}"#, "", true),
+        ("A = {crash}", r#""crash" \in A"#, "", true),
+        (r#"A = "Strict""#, r#"Is("strict")"#, "", true),
+        ("A = true", "x = <<A>>", "", true),
+        ("A = Cost", "x = <<A>>", "", true),
+        ("A = R1", is_leader, "", true),
+        ("A = 1", is_leader, "", true),
+        ("A = A", is_leader, "", false),
+        ("A = none", is_leader, "", false),
+        ("A = none", "A = 1 /\\ x = <<A>>", "", false),
+        ("A = r1", is_leader, "A=@nobody", false),
+        ("A = {r1}", is_bad, "'A={}'", false),
+        (r#"A = {"crash"}"#, r#""drop" \in A"#, "", false),
+        ("A = 2", "A = 3", "", false),
+    ] {
+        let body = format!(
+            r"CONSTANTS A, Nodes VARIABLE x Cost == [crash |-> 1, drop |-> 2] Is(mode) == A = mode
+            Init == x = <<>> Next == UNCHANGED x Holds == ~({condition})"
+        );
+        let sandbox = create_sandbox(&body, &format!("{BEHAVIOR} CONSTANTS {nodes} {entries}"));
+        let flag = if options.is_empty() { "" } else { "--const" };
+        let command = format!("check Main.tla {flag} {options}");
+        if is_mistake {
+            assert_contains(
+                &sandbox.run_command(&command, 2).stderr,
+                "ineffective-input",
+            );
+        } else {
+            sandbox.run_command(&command, 0);
+        }
     }
 }
 

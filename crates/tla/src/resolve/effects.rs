@@ -5,11 +5,12 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use fleetcheck_frontend::{DoubtName, JavaOperator};
 
 use super::Resolver;
+use super::mismatches::ValueChecker;
 use super::overrides::AppliedOverride;
 use crate::community::Recognition;
 use crate::config::{Override, Replacement};
-use crate::spelling::{is_misspelling, is_similar_name};
-use crate::{Builtin, Definition, DefinitionId, ExprKind, Span, Symbol, Value};
+use crate::spelling::is_similar_name;
+use crate::{DefinitionId, ExprKind, Span, Value};
 
 /// `used_ids` has the definitions that the formulas of the configuration call, directly or not.
 pub fn check_overrides(
@@ -20,17 +21,17 @@ pub fn check_overrides(
     let winners = HashMap::<_, _>::from_iter(
         (overrides.iter()).flat_map(|it| it.targets.iter().map(|&id| (id, it.entry))),
     );
-    let comparisons = list_comparisons(&resolver.specification.definitions, used_ids);
-    for applied in overrides {
+    let checker = ValueChecker::new(resolver.specification, overrides, &winners, used_ids);
+    let findings = Vec::from_iter(overrides.iter().map(|applied| match applied.id {
+        None => Some(describe_unknown_name(resolver, applied.entry)),
+        Some(id) => find_conflict(resolver, applied, winners[&id], used_ids).or_else(|| {
+            describe_missing_effect(resolver, applied, &winners, used_ids)
+                .or_else(|| checker.describe_mismatch(applied))
+                .map(Finding::Doubt)
+        }),
+    }));
+    for (applied, finding) in overrides.iter().zip(findings) {
         let span = applied.entry.name.span;
-        let finding = match applied.id {
-            None => Some(describe_unknown_name(resolver, applied.entry)),
-            Some(id) => find_conflict(resolver, applied, winners[&id], used_ids).or_else(|| {
-                describe_missing_effect(resolver, applied, &winners, used_ids)
-                    .or_else(|| describe_mismatch(applied, &comparisons))
-                    .map(Finding::Doubt)
-            }),
-        };
         match finding {
             Some(Finding::Doubt(message)) => {
                 (resolver.specification).add_doubt(DoubtName::IneffectiveInput, span, message);
@@ -143,59 +144,6 @@ fn describe_missing_effect(
     (entry.is_option && !is_used).then(|| {
         format!("the value of `{name}` has no effect, because nothing that is checked uses it")
     })
-}
-
-/// Lists each definition that is compared with a string literal, with that string.
-fn list_comparisons(
-    definitions: &[Definition],
-    used_ids: &HashSet<DefinitionId>,
-) -> BTreeSet<(DefinitionId, Symbol)> {
-    let mut pending = Vec::from_iter(used_ids.iter().map(|&id| &definitions[id].body));
-    let mut comparisons = BTreeSet::new();
-    while let Some(node) = pending.pop() {
-        node.visit_children(|child| pending.push(child));
-        let ExprKind::Builtin(Builtin::Equal | Builtin::NotEqual, operands) = &node.kind else {
-            continue;
-        };
-        if let (ExprKind::Call(id, _), ExprKind::Constant(Value::String(text)))
-        | (ExprKind::Constant(Value::String(text)), ExprKind::Call(id, _)) =
-            (&operands[0].kind, &operands[1].kind)
-        {
-            // An instance has its own definition for a constant, which calls that of its site.
-            let find_callee = |&id: &DefinitionId| match &definitions[id].body.kind {
-                ExprKind::Call(callee, arguments) if arguments.is_empty() && *callee < id => {
-                    Some(*callee)
-                }
-                _ => None,
-            };
-            comparisons
-                .extend(std::iter::successors(Some(*id), find_callee).map(|id| (id, text.clone())));
-        }
-    }
-    comparisons
-}
-
-/// Reports a value that equals none of the strings that it is compared with, but is written almost like one.
-fn describe_mismatch(
-    applied: &AppliedOverride,
-    comparisons: &BTreeSet<(DefinitionId, Symbol)>,
-) -> Option<String> {
-    let Replacement::Value(value @ (Value::Model(word) | Value::String(word))) =
-        &applied.entry.replacement
-    else {
-        return None;
-    };
-    let mut strings = comparisons
-        .iter()
-        .filter(|(id, _)| applied.targets.contains(id))
-        .map(|(_, text)| text);
-    let is_equal = matches!(value, Value::String(_)) && strings.clone().any(|it| it == word);
-    let similar = strings
-        .find(|it| !is_equal && (*it == word || is_misspelling(word.as_str(), it.as_str())))?;
-    let name = &applied.entry.name.text;
-    Some(format!(
-        "`{name}` is compared with the string {similar:?}, which its value {value} does not equal"
-    ))
 }
 
 /// `used_ids` has the definitions that any evaluation can call.

@@ -1,11 +1,13 @@
 //! Resolves names, and flattens modules and instances into one list of definitions.
 
+mod comparisons;
 mod constant_levels;
 mod effects;
 mod expressions;
 mod instance_copies;
 mod instance_uses;
 mod instances;
+mod mismatches;
 mod modules;
 mod overrides;
 mod references;

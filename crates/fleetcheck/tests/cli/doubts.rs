@@ -41,6 +41,22 @@ fn a_doubt_that_is_known_before_the_search_is_refused() {
 }
 
 #[test]
+fn edited_markers_do_not_hide_a_stale_translation() {
+    let prose =
+        "(* The text between BEGIN TRANSLATION\nand\nEND TRANSLATION is generated. *)\n(* --";
+    for (old, new) in [
+        ("(* --", prose),
+        (r"\* BEGIN TRANSLATION", ""),
+        (r"\* END TRANSLATION", ""),
+        ("BEGIN TRANSLATION", "BEGIN  TRANSLATION"),
+    ] {
+        let sandbox = create_sandbox(&STALE_ALGORITHM.replace(old, new), "INIT Init NEXT Next");
+        let output = sandbox.run_command("check Main.tla", 2);
+        assert_contains(&output.stderr, "[stale-translation]");
+    }
+}
+
+#[test]
 fn the_headline_states_an_allowed_doubt() {
     let expected = "Verified, assuming that the PlusCal translation is the intended one \
                     [stale-translation]: 2 states";

@@ -9,6 +9,8 @@ mod statements;
 mod steps;
 mod term;
 
+use std::ops::Range;
+
 use fleetcheck_frontend::DoubtName;
 use itertools::Itertools;
 
@@ -37,11 +39,44 @@ pub(crate) fn check_translations(specification: &mut Specification) {
     }
 }
 
+/// Returns the range of the first line from `start` on that is the marker `keyword TRANSLATION`. Prose that
+/// names a marker is none.
+fn find_marker(text: &str, start: usize, keyword: &str) -> Option<Range<usize>> {
+    let mut end = start;
+    text[start..].split_inclusive('\n').find_map(|line| {
+        end += line.len();
+        let words = line.split(|it: char| !it.is_alphanumeric());
+        let mut pairs = words.filter(|it| !it.is_empty()).tuple_windows();
+        let position = pairs.position(|pair: (_, _)| pair == (keyword, "TRANSLATION"))?;
+        (position == 0 || line.trim_start().starts_with("\\*")).then(|| end - line.len()..end)
+    })
+}
+
+/// Returns the offset after the `--` that begins the algorithm.
+fn find_algorithm(file_text: &str) -> Option<usize> {
+    let is_header = |text: &str| {
+        let rest = text.strip_prefix("fair").map_or(text, str::trim_start);
+        (rest.strip_prefix("algorithm")).is_some_and(|it| it.starts_with(char::is_whitespace))
+    };
+    let mut starts = file_text.match_indices('-').map(|(index, _)| index + 1);
+    starts.find(|&it| file_text[..it].ends_with("--") && is_header(&file_text[it..]))
+}
+
 /// Returns the offset of the translation's header, and why the translation is stale.
 fn find_mismatch(text: &str) -> Option<(usize, String)> {
-    let offset = text.find("BEGIN TRANSLATION")?;
-    let (header, rest) = text[offset..].split_once('\n')?;
-    let translation = &rest[..rest[..rest.find("END TRANSLATION")?].rfind('\n')?];
+    let begin = find_marker(text, 0, "BEGIN");
+    let end = find_marker(text, begin.as_ref().map_or(0, |it| it.end), "END");
+    let Some((begin, end)) = begin.clone().zip(end.clone()) else {
+        let reason =
+            "a marker of the translation is missing, so it cannot be compared with the algorithm";
+        return find_algorithm(text)
+            .and(begin.or(end))
+            .map(|it| (it.start, reason.to_owned()));
+    };
+    let (offset, header) = (begin.start, &text[begin.clone()]);
+    let translation = text[begin.end..end.start]
+        .strip_suffix('\n')
+        .unwrap_or_default();
     let checksum = crc32fast::hash(translation.lines().collect::<String>().as_bytes());
     let recorded = (header.split_once("chksum(tla) = \""))
         .and_then(|(_, digits)| u32::from_str_radix(digits.split('"').next()?, 16).ok());
@@ -55,13 +90,7 @@ fn find_mismatch(text: &str) -> Option<(usize, String)> {
 /// Returns a difference between `translation` and the algorithm in `file_text`. The recorded checksum of
 /// the algorithm is of no use, because it depends on the translator's internal syntax tree.
 fn compare_algorithm(file_text: &str, translation: &str) -> Option<String> {
-    let is_header = |text: &str| {
-        let rest = text.strip_prefix("fair").map_or(text, str::trim_start);
-        (rest.strip_prefix("algorithm")).is_some_and(|it| it.starts_with(char::is_whitespace))
-    };
-    let mut starts = file_text.match_indices('-').map(|(index, _)| index + 1);
-    let start =
-        starts.find(|&it| file_text[..it].ends_with("--") && is_header(&file_text[it..]))?;
+    let start = find_algorithm(file_text)?;
     // TLA+ has no token for `;`, and the statements are unambiguous without it.
     let text = file_text[start..].replace(';', " ");
     let module_text =

@@ -110,7 +110,7 @@ A remark had been advice, so nothing had tested that none is lost. Once it decid
 - Remarks were collected only from expanded states, so the invariants in the level at `--max-depth` gave none.
 - A constant that cannot be evaluated, such as `[holder : {Leader}, term : Nat]`, counted as fixed. The search for moved constants also cached "none" for
   a definition whose recursion it had cut. It is now a worklist that enters every constant without a value.
-- An `Assert` within the assignment of a hidden variable was no read. It is a property that the user wrote, so it now counts, as does a `CASE` without `OTHER`.
+- An `Assert` within the assignment of a hidden variable was no read. It is a property that the user wrote, so it now counts, as do a `CASE` without `OTHER` and the partial operators other than application.
 - Spurious: `\A n \in Nodes : [](I(n))` is expanded into constants that a permutation moves. Its form is now examined before the expansion. That does not
   suffice if it has a `CHOOSE`, which the expansion may evaluate unwatched. `BagUnion`, `SubBag` and `SetToSeqs` order a set without effect.
 

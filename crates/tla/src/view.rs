@@ -136,7 +136,7 @@ impl<'a> ReadFinder<'a> {
                     && let Some(variable) = get_variable(&target[0])
                     && self.unused.contains(&variable) =>
             {
-                if self.has_assertion(&operands[1]) {
+                if self.has_partial_operator(&operands[1]) {
                     self.refuse_reads(&operands[1])?;
                 }
                 return Ok([variable].into());
@@ -180,13 +180,18 @@ impl<'a> ReadFinder<'a> {
         Ok(assigned)
     }
 
-    /// Whether `value` may use an `Assert` or a `CASE` without `OTHER`, by which a user states a property.
-    fn has_assertion(&self, value: &Expr) -> bool {
-        let is_assertion = |node: &Expr| {
-            matches!(
-                node.kind,
-                ExprKind::Builtin(Builtin::Assert, _) | ExprKind::Case(_, None)
-            )
+    /// Whether `value` may use an operator that fails for some values of the right type. An application is
+    /// none, or every table of counters would be a doubt.
+    fn has_partial_operator(&self, value: &Expr) -> bool {
+        use Builtin::{Assert, Divide, Head, Modulo, SubSeq, Tail};
+        let is_partial = |node: &Expr| match &node.kind {
+            ExprKind::Builtin(Divide | Modulo, operands) => {
+                !matches!(operands[1].kind, ExprKind::Constant(_))
+            }
+            ExprKind::Builtin(Assert | Head | Tail | SubSeq, _)
+            | ExprKind::Case(_, None)
+            | ExprKind::Binder(Binder::Choose, ..) => true,
+            _ => false,
         };
         let (mut roots, mut pending) = (vec![value], vec![value]);
         let mut entered = HashSet::new();
@@ -199,7 +204,7 @@ impl<'a> ReadFinder<'a> {
             }
             node.visit_children(|child| pending.push(child));
         }
-        (self.specification.find_used_node(roots, is_assertion)).is_some()
+        (self.specification.find_used_node(roots, is_partial)).is_some()
     }
 
     fn list_unchanged(&mut self, operand: &'a Expr) -> Result<VariableSet, HiddenRead> {

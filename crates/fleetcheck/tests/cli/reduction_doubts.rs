@@ -243,6 +243,8 @@ fn a_view_is_a_doubt_only_if_something_depends_on_what_it_hides() {
     for (action, invariant, expected_line) in [
         ("sent' = sent + 1", "phase < 2", None),
         ("LET next == sent + 1 IN sent' = next", "TRUE", None),
+        ("sent' = (sent + 1) % 100000", "TRUE", None),
+        (r"sent' = sent + 1 + (0 \div (sent + 1))", "TRUE", Some(5)),
         ("sent' = sent + 1", "sent >= 0", Some(8)),
         (r"sent >= 0 /\ sent' = sent + 1", "TRUE", Some(5)),
         (r"sent' = sent + 1 /\ sent' = sent + 1", "TRUE", Some(5)),
@@ -272,6 +274,14 @@ fn a_view_is_a_doubt_only_if_something_depends_on_what_it_hides() {
         assert_eq!(result["states"], 2);
     }
     check_main(&create_view_sandbox("sent' = sent + 1", "sent >= 0"), "", 3);
+}
+
+#[test]
+#[should_panic(expected = "the error is hidden")]
+fn known_issue_a_failing_application_in_a_hidden_assignment_is_found() {
+    let sandbox = create_view_sandbox("sent' = [n \\in 0..20000 |-> n + 1][sent]", "TRUE");
+    let output = sandbox.create_command("check Main.tla").output().unwrap();
+    assert!(!output.status.success(), "the error is hidden");
 }
 
 /// `Bound` is on line 7.

@@ -12,6 +12,25 @@ it serves every language and can name the false conjunct. A depth-first search f
 must keep the log for backtracking. The set has a bound, and the outcome is undecided only if a bound dropped a state and
 the log then fails: any behaviour that is found is a proof, whatever was dropped.
 
+## Partial objects
+
+Version 0.3.0 let an object omit any key, so a service that logged its whole table and lost a row was accepted. But `{"pc": {"w1": "sent"}}` is a documented line.
+
+| Rule | Outcome |
+|---|---|
+| Exact keys everywhere | It breaks every log of partial messages and rows. |
+| Exact keys except for records | It rejected the documented line. |
+| Any key of a fixed domain may be omitted | Wrong guess: "no row can be lost" holds for the model, not for the system. A total function with a default is the usual model of a table. |
+| The keys that the step changed are required | It misses a row that an unlogged step, or a line without the table, has changed. It also makes a match depend on two states. |
+| An omitted entry has its initial value | It depends on one state, so the parallel comparison stays. Alone, it accepts the loss of an initial row. |
+| **That, only in a fixed domain, and only until a line has had the key** | Chosen. |
+
+The last condition reads only the log, after each batch, so no speculative comparison affects it. That is exact only where the model cannot have dropped the key,
+which is why the analysis of fixed domains stays. A log of changes and a log that has lost a row look the same, so the outcome is undecided, not rejected.
+
+Two losses still pass: that of an unchanged initial row before any line had it, which is the documented line itself; and that of a row of a map whose keys are also selected as fields,
+before any line had it or if its keys may change.
+
 ## Unlogged steps
 
 Measured on 100 episodes of the outbox model with `--max-unlogged-steps 2`, in the development profile:

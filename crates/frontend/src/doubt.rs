@@ -35,6 +35,7 @@ pub enum DoubtName {
     ConstrainedLiveness,
     MissingKey,
     UnchangedConflict,
+    PartialObject,
 }
 
 impl DoubtName {
@@ -50,6 +51,7 @@ impl DoubtName {
             Self::View => "the VIEW hides no violation",
             Self::ConstrainedLiveness => "the constraints hide no liveness violation",
             Self::MissingKey => "an EXCEPT outside the domain is meant to change nothing",
+            Self::PartialObject => "an object of the log omits keys on purpose",
             Self::UnchangedConflict => {
                 "an UNCHANGED of a changed variable is meant to exclude the step"
             }

@@ -47,18 +47,28 @@ impl Outline {
 }
 
 /// Distinguishes TLA+ records from maps with string keys, which are the same kind of value. Maps each field
-/// name of a record constructor to whether the specification also uses that string as a value.
+/// name of a record constructor to its other uses.
 #[derive(Clone, Debug, Default)]
-pub struct RecordFields(pub HashMap<String, bool>);
+pub struct RecordFields(pub HashMap<String, FieldUse>);
+
+/// In ascending order of the evidence for a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FieldUse {
+    /// The specification also uses the string as a value.
+    Value,
+    Unselected,
+    /// As in `row.status` or `!.status`.
+    Selected,
+}
 
 impl RecordFields {
-    /// Whether all keys of `value` are field names, and at least one of them is not used as a value.
-    pub fn is_record(&self, value: &Value) -> bool {
+    /// Whether all keys of `value` are field names, and at least one of them has `least_use` or a greater one.
+    pub fn is_record(&self, value: &Value, least_use: FieldUse) -> bool {
         let Value::Record(fields) = value else {
             return false;
         };
         let mut usages = fields.iter().map(|(name, _)| self.0.get(&**name));
-        usages.clone().all(|it| it.is_some()) && usages.any(|it| it == Some(&false))
+        usages.clone().all(|it| it.is_some()) && usages.any(|it| it >= Some(&least_use))
     }
 }
 

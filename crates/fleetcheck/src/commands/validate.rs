@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use fleetcheck_job::{
-    Candidate, MODEL_STACK_BYTES, ValidationOptions, ValidationReport, ValidationStatus,
+    Candidate, DoubtName, MODEL_STACK_BYTES, ValidationOptions, ValidationReport, ValidationStatus,
     validate_log,
 };
 use indicatif::HumanCount;
@@ -24,7 +24,7 @@ const TRIAL_STATE_LIMITS: [usize; 4] = [8, 64, 512, 8_192];
 
 #[derive(Args, Debug)]
 #[command(
-    after_help = r#"Exit code 0 means accepted, 1 rejected, and 3 that a bound was exhausted.
+    after_help = r#"Exit code 0 means accepted, 1 rejected, and 3 undecided.
 Each line of the log is a JSON object with any of these keys:
   {"rule": "relay loads row", "parameters": {"u": 1}, "state": {"outbox[1]": true}}
 
@@ -76,6 +76,7 @@ pub fn run_validate(arguments: &ValidateArguments) -> Result<ExitStatus> {
             unlogged_rules: arguments.unlogged_rules.clone(),
             max_unlogged_steps: arguments.max_unlogged_steps,
             max_states,
+            allows_partial_objects: spec.options.allow.contains(&DoubtName::PartialObject),
         };
         let mut log = open_log(&arguments.log)
             .with_context(|| CommandError::Invalid(format!("cannot read {log_name}")))?;
@@ -115,6 +116,11 @@ fn format_report(report: &ValidationReport, log_name: &str, model_file: &str) ->
                 HumanCount(count)
             ),
         },
+        (Some(line), _) if let Some(key) = &report.missing_key => {
+            return format!(
+                "Undecided: line {line} of {log_name} may have lost an entry [partial-object]\n  {key}"
+            );
+        }
         (Some(line), None) => {
             format!("Rejected: no behaviour of the model explains line {line} of {log_name}")
         }
@@ -127,6 +133,11 @@ fn format_report(report: &ValidationReport, log_name: &str, model_file: &str) ->
     );
     if report.line.is_some() && report.candidates.is_empty() {
         lines.push("  No instance of the rule has these parameter values.".to_owned());
+    }
+    if let (None, Some(line)) = (report.line, report.first_partial_line) {
+        lines.push(format!(
+            "Line {line} is the first with an object that omits keys. The log is assumed to omit them on purpose."
+        ));
     }
     if report.ignored_line_count > 0 {
         let count = HumanCount(report.ignored_line_count);

@@ -212,6 +212,7 @@ Init == /\ rows = [u \in {"u1", "u2"} |-> Row] /\ seeded = [u1 |-> 1, u2 |-> 2]
         /\ phases = [node \in Nodes |-> [u \in {"u1", "u2"} |-> 0]]
 Drop(table, key) == [other \in DOMAIN table \ {key} |-> table[other]]
 Empty(table) == table = <<>>
+IsSent(row) == row.status = "sent"
 Next == \/ /\ rows' = Drop(rows, "u1") /\ seeded' = Drop(seeded, "u1") /\ Empty(sparse') /\ queue' = <<7>>
            /\ owners' = [node \in {} |-> 0] /\ phases' = [node \in Nodes |-> <<>>] /\ FALSE
         \/ \E node \in Nodes : phases' = [phases EXCEPT ![node] = @] /\ UNCHANGED <<rows, seeded, owners, queue, sparse>>"#;
@@ -236,6 +237,62 @@ Next == \/ /\ rows' = Drop(rows, "u1") /\ seeded' = Drop(seeded, "u1") /\ Empty(
         (r#"{"sparse": {"3": 1, "03": 1}}"#, 1),
     ] {
         validate_state(&sandbox, "Main.tla", state, expected_exit_code);
+    }
+}
+
+#[test]
+fn a_table_with_a_fixed_domain_cannot_lose_a_row() {
+    let sandbox = Sandbox::new(
+        r#"type Id: enum {a, b, c}; var table: array [Id] of 0..9;
+        startstate "Init" for k: Id do table[k] := 0; end; end;
+        ruleset k: Id do rule "Add" table[k] := table[k] + 1; end; end;"#,
+    );
+    sandbox.write_file("Main.cfg", "INIT Init NEXT Next");
+    for (model, table) in [
+        ("model.m", ""),
+        ("Main.tla", r#"[k \in {"a", "b", "c"} |-> 0]"#),
+        ("Main.tla", "[a |-> 0, b |-> 0, c |-> 0]"),
+    ] {
+        let body = format!(
+            r"VARIABLE table
+Init == table = {table}
+Add(k) == table' = [table EXCEPT ![k] = @ + 1]
+Next == \E k \in DOMAIN table : Add(k)"
+        );
+        sandbox.write_module("Main", &body);
+        for (first, second, expected_exit_code, expected_text) in [
+            (r#"{"a": 1}"#, r#"{"a": 2}"#, 0, "Line 1 is the first"),
+            (
+                r#"{"a": 1}"#,
+                r#"{"a": 2, "b": 0, "c": 0}"#,
+                0,
+                "omits keys",
+            ),
+            (r#"{"a": 1}"#, r#"{"b": 0}"#, 1, "missing in the log"),
+            (r#"{"b": 0}"#, r#"{"b": 0}"#, 1, "missing in the log"),
+            (
+                r#"{"a": 1, "b": 0}"#,
+                r#"{"a": 2}"#,
+                3,
+                "in line 1, but missing in line 2",
+            ),
+            (
+                r#"{"a": 1, "b": 0, "c": 0}"#,
+                r#"{"a": 2, "c": 0}"#,
+                3,
+                "--allow partial-object",
+            ),
+            ("[1, 0, 0]", r#"{"a": 2}"#, 3, "missing in line 2"),
+        ] {
+            let lines = [first, second].map(|table| {
+                format!(r#"{{"rule": "Add", "parameters": {{"k": "a"}}, "state": {{"table": {table}}}}}"#)
+            });
+            sandbox.write_file("log.ndjson", lines.join("\n"));
+            let command = format!("validate {model} log.ndjson");
+            let output = sandbox.run_command(&command, expected_exit_code);
+            assert_contains(&output.stdout, expected_text);
+            sandbox.run_command(&format!("{command} --allow partial-object"), 0);
+        }
     }
 }
 

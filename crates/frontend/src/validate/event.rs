@@ -4,10 +4,13 @@ use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
 use super::keys::Line;
-use super::pattern::{Expectation, Scope, split_name};
+use super::pattern::{Expectation, Omission, Scope, split_name};
 use super::tape::{Kind, Pattern, Tape};
 use crate::catalog::{Catalog, Catalogs};
 use crate::{Firing, Interpreter, Notation, Outline, Selector, Value, format_path};
+
+pub(super) const PARTIAL_OBJECT_ADVICE: &str =
+    "to log only a part, use such paths as keys, or give --allow partial-object";
 
 pub(super) struct Event<'a> {
     /// Whether all `actions` are start states, with which a new behaviour begins.
@@ -25,6 +28,7 @@ pub(super) struct Field<'a> {
     pub path: &'a str,
     /// Its key is the variable's name and `path`.
     pub pattern: Pattern<'a>,
+    omission: Omission<'a>,
 }
 
 impl PartialEq for Field<'_> {
@@ -52,10 +56,14 @@ pub(super) struct Names<'m> {
     /// The start states and the rules that have a name.
     declarations: FxHashMap<&'m str, [Vec<usize>; 2]>,
     pub all_rules: Vec<usize>,
+    /// By variable, the value that it has in all start states.
+    pub initial_values: Vec<Option<Value>>,
+    allows_partial_objects: bool,
 }
 
 impl<'m> Names<'m> {
-    pub fn new(outline: &'m Outline) -> Self {
+    pub fn new(interpreter: &'m impl Interpreter, allows_partial_objects: bool) -> Self {
+        let outline = interpreter.get_outline();
         let mut declarations = FxHashMap::<_, [Vec<usize>; 2]>::default();
         let actions = outline.rules.iter().chain(&outline.enclosing_actions);
         for (kind, list) in [outline.start_states.iter().collect_vec(), actions.collect()]
@@ -80,6 +88,8 @@ impl<'m> Names<'m> {
                 .collect(),
             declarations,
             all_rules: (0..outline.rules.len()).collect(),
+            initial_values: list_initial_values(interpreter),
+            allows_partial_objects,
         }
     }
 
@@ -119,7 +129,7 @@ impl<'m> Names<'m> {
     }
 
     /// Returns `None` for a line that says nothing about the model.
-    pub fn resolve_line<'a>(&self, line: &'a Line<'a>) -> Result<Option<Event<'a>>, String> {
+    pub fn resolve_line<'a>(&'a self, line: &'a Line<'a>) -> Result<Option<Event<'a>>, String> {
         self.check_similar_keys(line)?;
         let (parameters, state) = (
             get_entries("parameters", &line.parameters)?,
@@ -156,7 +166,7 @@ impl<'m> Names<'m> {
     }
 
     fn resolve_fields<'a>(
-        &self,
+        &'a self,
         patterns: impl Iterator<Item = Pattern<'a>> + Clone,
     ) -> Result<Vec<Field<'a>>, String> {
         let mut fields = Vec::<Field>::with_capacity(patterns.clone().count());
@@ -173,6 +183,13 @@ impl<'m> Names<'m> {
                 variable,
                 path,
                 pattern,
+                omission: match self.allows_partial_objects {
+                    true => Omission::Allowed,
+                    false => Omission::OfVariable {
+                        initial_value: self.initial_values[variable].as_ref(),
+                        fixed_depth: self.outline.fixed_depths[variable],
+                    },
+                },
             });
         }
         Ok(fields)
@@ -211,6 +228,22 @@ impl<'m> Names<'m> {
         }
         Some(action)
     }
+}
+
+fn list_initial_values(interpreter: &impl Interpreter) -> Vec<Option<Value>> {
+    let outline = interpreter.get_outline();
+    let firings = (0..outline.start_states.len())
+        .flat_map(|index| interpreter.fire_declaration(index, &[], None))
+        .collect_vec();
+    let states = firings.iter().filter_map(Firing::get_successor);
+    let find_value = |variable| {
+        let first = states.clone().next()?;
+        (states
+            .clone()
+            .all(|it| interpreter.has_equal_variable(it, first, variable)))
+        .then(|| interpreter.read_variable(first, variable))
+    };
+    (0..outline.variables.len()).map(find_value).collect()
 }
 
 /// Lists the members of the object that a line has under `key`.
@@ -385,7 +418,7 @@ fn compare_fields<I: Interpreter>(
     let value = &interpreter.read_variable(state, variable);
     let scope = Scope {
         outline,
-        fixed_depth: outline.fixed_depths[variable],
+        omission: fields[0].omission,
     };
     (fields.iter().enumerate()).find_map(|(index, &Field { path, pattern, .. })| {
         let mismatch = pattern.compare_at(path, value, scope).err()?;
@@ -404,7 +437,7 @@ fn compare_fields<I: Interpreter>(
                     format!("{field} is {actual} in the model, but {expected} in the log")
                 }
                 Expectation::Absence => {
-                    format!("{field} is {actual} in the model, but missing in the log")
+                    format!("{field} is {actual} in the model, but missing in the log; {PARTIAL_OBJECT_ADVICE}")
                 }
                 Expectation::Component(name) => {
                     format!("{field} has no component {name:?} in the model")

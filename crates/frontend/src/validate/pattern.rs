@@ -2,7 +2,7 @@
 
 use super::matching::has_perfect_matching;
 use super::tape::{Kind, Pattern};
-use crate::{Notation, Outline, Value};
+use crate::{FieldUse, Notation, Outline, Value};
 
 /// Where a value differs from a pattern.
 pub(super) struct Mismatch<'a> {
@@ -24,8 +24,46 @@ pub(super) enum Expectation<'a> {
 #[derive(Clone, Copy)]
 pub(super) struct Scope<'a> {
     pub outline: &'a Outline,
-    /// As [`Outline::fixed_depths`], for the compared value.
-    pub fixed_depth: usize,
+    pub omission: Omission<'a>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Omission<'a> {
+    /// Any key may be omitted.
+    Allowed,
+    /// Within a set or a parameter, only a field of a record.
+    OfElement,
+    /// Within a variable, a field of a record, or an entry of a fixed domain that has its initial value.
+    OfVariable {
+        /// The compared value in all start states.
+        initial_value: Option<&'a Value>,
+        /// As [`Outline::fixed_depths`], for the compared value.
+        fixed_depth: usize,
+    },
+}
+
+impl Omission<'_> {
+    fn enter_child(self, value: &Value, index: usize) -> Self {
+        let Self::OfVariable {
+            initial_value,
+            fixed_depth,
+        } = self
+        else {
+            return self;
+        };
+        let has_same_keys =
+            |it: &&Value| fixed_depth > 0 && it.count_children() == value.count_children();
+        Self::OfVariable {
+            initial_value: initial_value
+                .filter(has_same_keys)
+                .map(|it| it.get_child(index)),
+            fixed_depth: fixed_depth.saturating_sub(1),
+        }
+    }
+
+    fn has_initial_value(self, value: &Value) -> bool {
+        matches!(self, Self::OfVariable { initial_value: Some(it), .. } if it == value)
+    }
 }
 
 type Comparison<'a> = Result<(), Box<Mismatch<'a>>>;
@@ -50,7 +88,7 @@ impl<'a> Pattern<'a> {
             _ => {
                 let scope = Scope {
                     outline,
-                    fixed_depth: 0,
+                    omission: Omission::OfElement,
                 };
                 (self.compare_children(value, scope)).is_some_and(|result| result.is_ok())
             }
@@ -124,12 +162,17 @@ impl<'a> Pattern<'a> {
         }
     }
 
-    /// Fails if this object lacks a key of `value`, and the keys of `value` may change.
+    /// Fails if this object lacks a key of `value` that `scope` requires.
     fn check_missing_keys(self, value: &'a Value, scope: Scope) -> Comparison<'a> {
         let is_empty = self.list_children().next().is_none();
-        if scope.outline.notation == Notation::Murphi
-            || !is_empty && (scope.fixed_depth > 0 || scope.outline.record_fields.is_record(value))
-        {
+        let fields = &scope.outline.record_fields;
+        let is_partial_allowed = match (scope.omission, scope.outline.notation) {
+            (Omission::Allowed, _) => true,
+            (_, Notation::Murphi) => matches!(value, Value::Record(_)),
+            (Omission::OfElement, _) => !is_empty && fields.is_record(value, FieldUse::Unselected),
+            _ => !is_empty && fields.is_record(value, FieldUse::Selected),
+        };
+        if is_partial_allowed {
             return Ok(());
         }
         let mut is_logged = vec![false; value.count_children()];
@@ -140,7 +183,11 @@ impl<'a> Pattern<'a> {
                 is_logged[index] = true;
             }
         }
-        let Some(index) = is_logged.iter().position(|is_logged| !is_logged) else {
+        let is_required = |index| {
+            let omission = scope.omission.enter_child(value, index);
+            is_empty || !omission.has_initial_value(value.get_child(index))
+        };
+        let Some(index) = (0..is_logged.len()).find(|&it| !is_logged[it] && is_required(it)) else {
             return Ok(());
         };
         let mut mismatch = create_mismatch(value.get_child(index), Expectation::Absence);
@@ -169,7 +216,7 @@ impl<'a> Pattern<'a> {
         scope: Scope,
     ) -> Comparison<'a> {
         let scope = Scope {
-            fixed_depth: scope.fixed_depth.saturating_sub(1),
+            omission: scope.omission.enter_child(value, index),
             ..scope
         };
         (self.compare_at(path, value.get_child(index), scope)).map_err(|mut mismatch| {

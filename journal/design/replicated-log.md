@@ -85,11 +85,19 @@ the old logs, hands over to the holder of the latest, and that member commits it
 | The leader pulls the runs from the holder | It needs a paging protocol. A handover exists already. |
 
 Old releases committed on as few as a third of the nodes plus one, or on most coordinators. So the migration needs all members, or after 20 s two thirds with a log
-and those coordinators. "Latest" is the log that holds the known commits of the most members, and then the highest log id, so one forked disk does not outweigh five.
+and those coordinators. A holder that has not taken over after 20 s counts as missing.
 
-A cluster file of version 1 does not list its removed nodes. A member takes them from its old log, if that ends in the file's generation. A member
-without such a log takes the removed nodes for members that are down. That is safe, because a majority of the larger set is one of the smaller, but it may be unable to lead.
-The summary of an old log was first cached for good. That would have selected a stale log after a return to the old release, so the cache now holds the file's modification time.
+An independent, model-run test broke the first version of the migration in four ways:
+
+| First version | What failed | Now |
+|---|---|---|
+| Select the log that holds the known commits of most members, and then the highest log id | Formats 1 and 2 record no commits, so one forked disk of five won. With equal terms, it even looked like a longer log. | A log also loses if most members and most voters have entries or handles that it lacks. |
+| Name an old log in the status if its history differs | Equal log ids hid that fork, and a restored log stayed named. | Each member looks up the handles of its old log in the current one. |
+| Take the removed nodes of a cluster file of version 1 from the member's own old log, or else count them as down | That is safe, but after every disk was replaced, no member could lead. | The current log records its members. A node that knows nothing asks a running one before it starts. |
+| Only members compare their lists | Three founders of nine with the file from before the additions migrated alone, and served current clients. | A client refuses a node that lacks its generation or its nodes, and a node refuses a file that is older than its log. |
+
+Such founders with old disks too exit once a member shows a later list of at least twice their size. Exiting for any later list would let one old disk, from before a
+restore that has undone a removal, stop the cluster. Below twice the size, a third cannot be a quorum of the old list.
 
 ## Evidence
 

@@ -15,7 +15,9 @@ use self::file::{ClusterFile, FORMAT_VERSION, Voters};
 pub use self::node::{NodeConfig, Role, validate_address};
 use crate::NodeId;
 use crate::atomic_file::{remove_file_durably, write_file_atomically};
-use crate::net::{ClusterIdentity, Credential, Network, Principal, validate_credential_id};
+use crate::net::{
+    ClusterIdentity, Credential, MemberList, Network, Principal, validate_credential_id,
+};
 
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
 const BOOTSTRAP_FILE_NAME: &str = "bootstrap";
@@ -31,8 +33,8 @@ pub struct LegacyConfig {
     /// One random id for each addition and removal of nodes.
     pub generation: Vec<u64>,
     pub had_only_coordinator_votes: bool,
-    /// Their indexes stay unused.
-    pub removed_nodes: BTreeSet<NodeId>,
+    /// Their indexes stay unused. A file of version 1 with a generation does not say which they are.
+    pub removed_nodes: Option<BTreeSet<NodeId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,14 +105,16 @@ impl ClusterConfig {
     }
 
     fn from_file(file: ClusterFile, path: &Path) -> Result<Self> {
+        let generation = file.generation.unwrap_or_default();
         let config = Self {
             cluster_id: file.cluster_id,
             nodes: file.nodes,
             revoked_credentials: file.revoked_credentials,
             legacy: (file.version < FORMAT_VERSION).then(|| LegacyConfig {
-                generation: file.generation.unwrap_or_default(),
+                removed_nodes: (file.removed_nodes)
+                    .or((file.version > 1 || generation.is_empty()).then(BTreeSet::new)),
+                generation,
                 had_only_coordinator_votes: file.voters == Some(Voters::Coordinators),
-                removed_nodes: file.removed_nodes.unwrap_or_default(),
             }),
             path: std::path::absolute(path)?,
         };
@@ -169,8 +173,13 @@ impl ClusterConfig {
         }
     }
 
+    fn get_removed_nodes(&self) -> Option<&BTreeSet<NodeId>> {
+        self.legacy.as_ref()?.removed_nodes.as_ref()
+    }
+
     fn is_removed(&self, id: NodeId) -> bool {
-        (self.legacy.as_ref()).is_some_and(|legacy| legacy.removed_nodes.contains(&id))
+        self.get_removed_nodes()
+            .is_some_and(|nodes| nodes.contains(&id))
     }
 
     /// Returns `None` unless `id` is a member.
@@ -206,32 +215,27 @@ impl ClusterConfig {
     /// Loads the credential of `principal`.
     pub fn create_network(&self, principal: Principal) -> Result<Network> {
         let credential = Credential::load(self.get_directory(), principal)?;
-        let network = Network::new(credential, self.create_identity())?;
+        let identity = ClusterIdentity {
+            cluster_id: self.cluster_id.clone(),
+            members: Some(self.get_member_list()),
+        };
+        let network = Network::new(credential, identity)?;
         self.apply_revocations(&network);
         Ok(network)
     }
 
     /// Makes `network` refuse the revoked credentials, and those of removed nodes.
     pub(crate) fn apply_revocations(&self, network: &Network) {
-        let removed_nodes = self.legacy.iter().flat_map(|legacy| &legacy.removed_nodes);
+        let removed_nodes = self.get_removed_nodes().into_iter().flatten();
         let names = removed_nodes.map(|&id| Principal::SingleNode(id).format_name());
         (network.revocations).revoke(names.chain(self.revoked_credentials.iter().cloned()));
     }
 
-    /// Returns what the cluster files of two members must agree on.
-    fn create_identity(&self) -> ClusterIdentity {
-        let mut members = format!("{} nodes", self.nodes.len());
-        if let Some(LegacyConfig {
-            generation,
-            removed_nodes,
-            ..
-        }) = &self.legacy
-        {
-            members += &format!(" without {removed_nodes:?} in generation {generation:?}");
-        }
-        ClusterIdentity {
-            cluster_id: self.cluster_id.clone(),
-            members: Some(members),
+    pub(crate) fn get_member_list(&self) -> MemberList {
+        MemberList {
+            node_count: self.nodes.len() as NodeId,
+            generation: (self.legacy.clone().unwrap_or_default()).generation,
+            removed_nodes: self.get_removed_nodes().cloned().unwrap_or_default(),
         }
     }
 }

@@ -9,6 +9,7 @@ pub mod local;
 pub mod log;
 pub mod net;
 pub mod node;
+mod node_logs;
 mod raft;
 mod scheduler;
 mod server;

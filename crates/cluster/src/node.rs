@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,12 +15,13 @@ use tokio::task::{JoinError, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use crate::NodeId;
-use crate::config::{ClusterConfig, Role};
+use crate::config::{ClusterConfig, LegacyConfig, Role};
 use crate::net::{Acceptor, BuildCheck, Network, Principal, Service};
-use crate::raft::{Disk, LegacyLog, LogMember};
+use crate::node_logs::{NodeLogs, fetch_removed_nodes};
+use crate::raft::{Disk, LogMember};
 use crate::scheduler::{Scheduler, can_lose_every_worker};
 use crate::server::Server;
-use crate::store::{ForeignLog, Store};
+use crate::store::ForeignLog;
 use crate::worker::{WorkerContext, WorkerHandle};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -121,34 +122,6 @@ pub(crate) async fn wait_for_panic(tasks: &mut JoinSet<()>) -> JoinError {
     std::future::pending().await
 }
 
-/// Opens the log of `node_id`. The log of an earlier release may show that `config` lists removed nodes.
-fn open_logs(
-    config: &mut ClusterConfig,
-    node_id: NodeId,
-    data_directory: &Path,
-) -> Result<(Store, Option<LegacyLog>)> {
-    let (path, legacy_path) = config.get_log_paths(&std::path::absolute(data_directory)?);
-    let owner = |kind| format!("{kind} {node_id} of cluster {}", config.cluster_id);
-    let store = Store::open(&path, &owner("member"))?;
-    let legacy_log = legacy_path.map(|path| LegacyLog::load(&path, &owner("node"), &store));
-    let legacy_log = legacy_log.transpose()?.flatten();
-    if let Some((log, legacy)) = legacy_log.as_ref().zip(config.legacy.as_mut())
-        && let Some(members) = log.find_members(&legacy.generation)
-    {
-        let nodes = 0..config.nodes.len() as NodeId;
-        let removed_nodes = nodes.filter(|node| !members.contains(node)).collect();
-        if !legacy.removed_nodes.is_superset(&removed_nodes) {
-            legacy.removed_nodes.extend(removed_nodes);
-            tracing::warn!(
-                "the cluster file lists removed nodes, which a node with an empty disk takes for members; \
-                 stop all nodes, and add `removed_nodes = {:?}` to the top of their files",
-                Vec::from_iter(&legacy.removed_nodes)
-            );
-        }
-    }
-    Ok((store, legacy_log))
-}
-
 async fn start_services(
     options: NodeOptions,
     memory_pool: Arc<MemoryPool>,
@@ -156,16 +129,30 @@ async fn start_services(
 ) -> Result<Arc<LogMember>> {
     let (mut config, node_id) = (options.config, options.node_id);
     let principal = Principal::select_for_node(config.get_directory(), node_id);
+    // A node without its credential must not create a log.
+    let client_network = config.create_network(principal)?;
+    let logs =
+        NodeLogs::open(&config, node_id, &options.data_directory).map_err(mark_log_failure)?;
+    let known_removals = logs.find_removed_nodes(&config.get_member_list())?;
+    if let Some(legacy) = (config.legacy.clone()).filter(|legacy| legacy.removed_nodes.is_none()) {
+        let removed_nodes = Some(match known_removals {
+            Some(nodes) => nodes,
+            None => fetch_removed_nodes(&config, &client_network).await?,
+        });
+        config.legacy = Some(LegacyConfig {
+            removed_nodes,
+            ..legacy
+        });
+    }
+    logs.record_members(&config.get_member_list())
+        .map_err(mark_log_failure)?;
     let mut network = config.create_network(principal)?;
     network.builds = Arc::new(BuildCheck::new(options.build_id));
     let acceptor = Acceptor::load(config.get_directory(), principal, network.clone())?;
     options.listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(options.listener)?;
-    let (store, legacy_log) =
-        open_logs(&mut config, node_id, &options.data_directory).map_err(mark_log_failure)?;
     let node = (config.get_node(node_id).cloned())
         .with_context(|| format!("node {node_id} is no member of the cluster"))?;
-    config.apply_revocations(&network);
     tasks.spawn(track_revocations(config.clone(), network.clone()));
     let cluster_id = config.cluster_id.clone();
     let may_search = node.role == Role::Worker
@@ -173,14 +160,14 @@ async fn start_services(
             config.count_nodes(Role::Worker),
             config.count_nodes(Role::Coordinator),
         );
-    let (disk, builds) = (Disk::start(store)?, network.builds.clone());
+    let (disk, builds) = (Disk::start(logs.store)?, network.builds.clone());
     let member = LogMember::load(
         node_id,
         config,
         disk,
         Arc::new(network.clone()),
         builds,
-        legacy_log,
+        logs.legacy_log,
     )
     .await
     .map_err(mark_log_failure)?;

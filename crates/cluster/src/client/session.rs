@@ -208,7 +208,7 @@ impl Session {
                         }
                         Ok(_) if has_seen_log => Vec::new(),
                         Ok(_) => {
-                            self.detail = Some(describe_missing_log(&address, may_bootstrap));
+                            self.detail = Some(describe_missing_log(&address, &self.config, may_bootstrap));
                             Vec::new()
                         }
                         Err(error) => {
@@ -244,9 +244,12 @@ impl Session {
     }
 }
 
-fn describe_missing_log(address: &str, may_bootstrap: bool) -> String {
+fn describe_missing_log(address: &str, config: &ClusterConfig, may_bootstrap: bool) -> String {
     let advice = match may_bootstrap {
         true => "the log is created once a coordinator and two thirds of the nodes are up",
+        false if config.legacy.is_some() => {
+            "the cluster file is of an earlier release, so start the nodes with its logs, or else run `cluster init` again"
+        }
         false => {
             "a new cluster needs one client command in the directory of `cluster init`; if every disk \
              is lost, create a new cluster and run `cluster restore`"

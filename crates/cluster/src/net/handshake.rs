@@ -2,20 +2,66 @@
 //! disagree on who the members are. It also keeps nodes of different builds apart, because one build
 //! may have a defect that another has fixed, and their messages need not have the same encoding.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::fmt;
 use std::io;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::watch;
+
+use crate::NodeId;
 
 const MAX_HELLO_BYTES: u32 = 1 << 20;
+
+/// What the members of a cluster must agree on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MemberList {
+    pub node_count: NodeId,
+    /// This and `removed_nodes` are empty unless an earlier release has added or removed nodes.
+    pub generation: Vec<u64>,
+    pub removed_nodes: BTreeSet<NodeId>,
+}
+
+impl MemberList {
+    fn count_members(&self) -> NodeId {
+        self.node_count
+            .saturating_sub(self.removed_nodes.len() as NodeId)
+    }
+
+    /// Whether `peer` is from after so many additions that a third of its members can be a quorum of this
+    /// list. Any other later list may be that of an old disk, from before a restore that has undone it.
+    fn is_outgrown_by(&self, peer: &Self) -> bool {
+        peer.generation.starts_with(&self.generation)
+            && peer.generation != self.generation
+            && peer.count_members() >= 2 * self.count_members()
+    }
+}
+
+impl fmt::Display for MemberList {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self {
+            node_count,
+            generation,
+            removed_nodes,
+        } = self;
+        write!(formatter, "{node_count} nodes")?;
+        if !generation.is_empty() || !removed_nodes.is_empty() {
+            write!(
+                formatter,
+                " without {removed_nodes:?} in generation {generation:?}"
+            )?;
+        }
+        Ok(())
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterIdentity {
     pub cluster_id: String,
-    /// Describes the list of members. Only a member sends it.
-    pub members: Option<String>,
+    /// From the sender's cluster file. A token worker has none.
+    pub members: Option<MemberList>,
 }
 
 /// Part of the client protocol.
@@ -36,7 +82,9 @@ pub(super) enum Refusal {
     #[error("it belongs to cluster {peer}, not to cluster {own}")]
     Cluster { peer: String, own: String },
     #[error("its cluster file has {peer}, but this one has {own}; give both the current file")]
-    Members { peer: String, own: String },
+    Members { peer: MemberList, own: MemberList },
+    #[error("the cluster file of this node is outdated: it has {own}, but another node has {peer}")]
+    OutdatedFile { peer: MemberList, own: MemberList },
     #[error("its credential is revoked")]
     PeerRevoked,
     #[error("it has revoked the credential of this process")]
@@ -59,21 +107,38 @@ impl Hello {
         postcard::from_bytes(&bytes).map_err(io::Error::other)
     }
 
-    pub fn find_refusal(self, peer: Self) -> Option<Refusal> {
-        let escape = |text: String| text.escape_debug().to_string();
+    pub fn find_refusal(self, peer: &Self, is_connecting: bool) -> Option<Refusal> {
+        let escape = |text: &str| text.escape_debug().to_string();
+        let disagreement =
+            (self.identity.members.zip(peer.identity.members.clone())).and_then(|(own, peer)| {
+                let has_own_changes = peer.generation.starts_with(&own.generation);
+                match self.build_id {
+                    // The file of a client may be from before a change of the nodes, but not that of its node.
+                    None if !is_connecting
+                        || has_own_changes && peer.node_count >= own.node_count =>
+                    {
+                        None
+                    }
+                    Some(_) if peer == own => None,
+                    Some(_) if own.is_outgrown_by(&peer) => {
+                        Some(Refusal::OutdatedFile { peer, own })
+                    }
+                    _ => Some(Refusal::Members { peer, own }),
+                }
+            });
         if peer.identity.cluster_id != self.identity.cluster_id {
-            let (peer, own) = (escape(peer.identity.cluster_id), self.identity.cluster_id);
+            let (peer, own) = (escape(&peer.identity.cluster_id), self.identity.cluster_id);
             Some(Refusal::Cluster { peer, own })
         } else if self.is_receiver_revoked {
             Some(Refusal::PeerRevoked)
+        } else if disagreement.is_some() {
+            disagreement
         } else if peer.is_receiver_revoked {
             Some(Refusal::OwnRevoked)
-        } else if peer.build_id != self.build_id {
-            let build_id = escape(peer.build_id.unwrap_or_default());
-            Some(Refusal::Build(format!("build {build_id}")))
         } else {
-            let (peer, own) = (escape(peer.identity.members?), self.identity.members?);
-            (peer != own).then_some(Refusal::Members { peer, own })
+            let build_id = peer.build_id.as_deref().unwrap_or_default();
+            (peer.build_id != self.build_id)
+                .then(|| Refusal::Build(format!("build {}", escape(build_id))))
         }
     }
 }
@@ -84,6 +149,7 @@ pub struct BuildCheck {
     build_id: String,
     /// By address.
     refusals: Mutex<HashMap<String, Refusal>>,
+    outdated_file: watch::Sender<Option<Refusal>>,
 }
 
 impl BuildCheck {
@@ -101,6 +167,9 @@ impl BuildCheck {
     /// A node logs each new cause. A client only returns it.
     pub(super) fn record_refusal(&self, peer: &str, refusal: Refusal) -> io::Error {
         let previous = self.refusals.lock().insert(peer.into(), refusal.clone());
+        if let Refusal::OutdatedFile { .. } = refusal {
+            self.outdated_file.send_replace(Some(refusal.clone()));
+        }
         let own = &self.build_id;
         match &refusal {
             _ if previous.as_ref() == Some(&refusal) || own.is_empty() => {}
@@ -110,6 +179,15 @@ impl BuildCheck {
             _ => tracing::warn!("refused {peer}: {refusal}"),
         }
         io::Error::new(io::ErrorKind::PermissionDenied, refusal)
+    }
+
+    /// Returns once a member has shown that the cluster has outgrown this node's file.
+    pub(crate) async fn wait_for_outdated_file(&self) -> anyhow::Error {
+        let mut refusals = self.outdated_file.subscribe();
+        let refusal = (refusals.wait_for(Option::is_some).await)
+            .ok()
+            .and_then(|it| it.clone());
+        refusal.expect("this holds the sender").into()
     }
 
     pub fn get_build_id(&self) -> &str {

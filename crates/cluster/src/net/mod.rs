@@ -16,7 +16,7 @@ pub use credentials::{
 };
 pub use duplex::{MessageQueue, MessageSender, create_message_queue};
 pub use frames::{FrameReader, FrameWriter, split_into_frames};
-pub use handshake::{BuildCheck, ClusterIdentity};
+pub use handshake::{BuildCheck, ClusterIdentity, MemberList};
 pub use revocation::RevocationList;
 pub(crate) use revocation::validate_credential_id;
 pub use tls::{Acceptor, Network};

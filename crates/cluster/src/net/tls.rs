@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, server};
 
 use super::credentials::{Credential, Principal};
-use super::handshake::{ClusterIdentity, Hello, Refusal};
+use super::handshake::{ClusterIdentity, Hello, MemberList, Refusal};
 use super::revocation::{PeerCertificate, RevocationList};
 use super::{BuildCheck, ByteStream, PeerKind, Service, Stream};
 
@@ -88,6 +88,23 @@ impl Network {
         address: &str,
         service: Service,
     ) -> io::Result<Stream> {
+        Ok(self.open_connection(server, address, service).await?.0)
+    }
+
+    /// Returns the members as the node at `address` knows them.
+    pub(crate) async fn fetch_members(&self, address: &str) -> io::Result<Option<MemberList>> {
+        let (_, identity) = self
+            .open_connection(Principal::Node, address, Service::Client)
+            .await?;
+        Ok(identity.members)
+    }
+
+    async fn open_connection(
+        &self,
+        server: Principal,
+        address: &str,
+        service: Service,
+    ) -> io::Result<(Stream, ClusterIdentity)> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         let name = ServerName::try_from(server.format_dns_name()).map_err(io::Error::other)?;
@@ -101,7 +118,7 @@ impl Network {
             self.builds.record_refusal(address, refusal)
         })?;
         let certificate = PeerCertificate::from_session(stream.get_ref().1)?;
-        self.exchange_hellos(stream, &certificate, service, address)
+        self.exchange_hellos(stream, &certificate, service, address, true)
             .await
     }
 
@@ -112,21 +129,22 @@ impl Network {
         certificate: &PeerCertificate,
         service: Service,
         peer: &str,
-    ) -> io::Result<Stream> {
-        let mut own = Hello {
+        is_connecting: bool,
+    ) -> io::Result<(Stream, ClusterIdentity)> {
+        let own = Hello {
             identity: self.identity.clone(),
-            build_id: Some(self.builds.get_build_id().to_owned()),
+            build_id: (service != Service::Client).then(|| self.builds.get_build_id().to_owned()),
             is_receiver_revoked: self.revocations.contains(certificate),
         };
-        if service == Service::Client {
-            (own.identity.members, own.build_id) = (None, None);
-        }
         let received = own.exchange(&mut stream).await?;
-        if let Some(refusal) = own.find_refusal(received) {
+        if let Some(refusal) = own.find_refusal(&received, is_connecting) {
             return Err(self.builds.record_refusal(peer, refusal));
         }
         self.builds.record_acceptance(peer);
-        Ok(self.revocations.guard_stream(stream, certificate))
+        Ok((
+            self.revocations.guard_stream(stream, certificate),
+            received.identity,
+        ))
     }
 }
 
@@ -204,10 +222,11 @@ impl Acceptor {
             "node"
         };
         let peer = format!("a {kind} at {peer}");
-        let stream = (self
-            .network
-            .exchange_hellos(stream, &certificate, service, &peer))
-        .await?;
+        let (stream, _) =
+            (self
+                .network
+                .exchange_hellos(stream, &certificate, service, &peer, false))
+            .await?;
         Ok((service, stream, peer_kind))
     }
 }

@@ -3,13 +3,14 @@
 //! After the loss of too many disks, two logs of one cluster can each hold committed entries that the
 //! other lacks. Raft's comparison of the last log ids cannot detect that.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::term::LogId;
+use crate::log::RunHandle;
 
 /// A log that lags by more leaders than this has no common prefix with the current one.
 const MAX_LEADER_COUNT: usize = 1024;
@@ -81,12 +82,33 @@ impl LogSummary {
     }
 }
 
+/// Describes the log of an earlier release.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LegacySummary {
+    pub log: LogSummary,
+    /// Those of the last runs. Two logs of format 1 or 2 can have equal log ids for different entries.
+    pub last_handles: Vec<RunHandle>,
+}
+
+impl LegacySummary {
+    /// Whether this log has an entry that `other` lacks, committed or not.
+    pub fn has_entries_beyond(&self, other: &Self) -> bool {
+        let (history, other_handles) = (&self.log.history, &other.last_handles);
+        let has_other_run = |own: &RunHandle| {
+            let index = other_handles.binary_search_by_key(&own.id, |handle| handle.id);
+            index.is_ok_and(|index| other_handles[index] != *own)
+        };
+        history.find_common_length(&other.log.history) < history.get_last_log_id().next_index()
+            || self.last_handles.iter().any(has_other_run)
+    }
+}
+
 /// What the log store and the state machine contribute to the summary of this member's log.
 #[derive(Default)]
 pub struct HistoryTracker {
     pub applied: Mutex<History>,
-    /// The history of the legacy log, once its migration is applied.
-    pub migrated: Mutex<Option<History>>,
+    /// The migration of a legacy log is applied.
+    pub is_migrated: AtomicBool,
     committed_length: AtomicU64,
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
@@ -10,9 +11,10 @@ use redb::{Durability, ReadableTable};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use super::history::{History, LogSummary};
+use super::history::{History, LegacySummary, LogSummary};
 use super::term::LogId;
 use crate::NodeId;
+use crate::log::{LogState, RunHandle};
 use crate::store::{ENTRIES, ForeignLog, LogCopy, Store, decode_row, write_record};
 
 /// Holds the [`Description`] in the current log, so that not every start reads the legacy log.
@@ -20,12 +22,15 @@ const DESCRIPTION_RECORD: &str = "legacy_log";
 /// An earlier release kept such a file until it had imported `log.outdated-SUFFIX.redb`.
 const IMPORT_MARKER_PREFIX: &str = "import-pending-";
 const SCRATCH_DIRECTORY_NAME: &str = "log-copy";
+const LAST_HANDLE_COUNT: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 struct Description {
     /// It changes if the operator goes back to the earlier release.
     modified_at: SystemTime,
-    summary: LogSummary,
+    summary: LegacySummary,
+    /// Of all runs, by id.
+    handles: Vec<RunHandle>,
     /// The generation and the nodes of the last membership.
     generation: Vec<u64>,
     nodes: BTreeSet<NodeId>,
@@ -36,6 +41,8 @@ pub struct LegacyLog {
     description: Description,
     /// Logs that the earlier release had renamed, and not imported yet.
     pending_imports: Vec<PathBuf>,
+    /// The migration is complete, and the current log lacks a run of this one.
+    pub has_missing_runs: AtomicBool,
 }
 
 impl LegacyLog {
@@ -56,7 +63,7 @@ impl LegacyLog {
                     copy.owner
                 );
                 ensure!(copy.owner == owner, ForeignLog(message));
-                let description = describe_log(copy.get_store(), modified_at)?;
+                let description = describe_log(&copy, modified_at)?;
                 store.write(Durability::Immediate, |transaction| {
                     write_record(transaction, DESCRIPTION_RECORD, &description)
                 })?;
@@ -73,29 +80,29 @@ impl LegacyLog {
             path: path.to_owned(),
             description,
             pending_imports,
+            has_missing_runs: false.into(),
         }))
     }
 
     /// Returns `None` if the log has no entry.
-    pub fn get_summary(&self) -> Option<&LogSummary> {
-        Some(&self.description.summary).filter(|log| log.history.get_last_log_id().is_some())
+    pub fn get_summary(&self) -> Option<&LegacySummary> {
+        Some(&self.description.summary).filter(|it| it.log.history.get_last_log_id().is_some())
     }
 
-    /// Returns the members of `generation`, if the log ends in it. A cluster file of version 1 does not
-    /// say which of its nodes were removed.
-    pub fn find_members(&self, generation: &[u64]) -> Option<&BTreeSet<NodeId>> {
-        let Description { nodes, .. } = &self.description;
-        (!generation.is_empty() && self.description.generation == generation).then_some(nodes)
+    /// Returns the generation and the nodes of the last membership.
+    pub fn get_membership(&self) -> (&[u64], &BTreeSet<NodeId>) {
+        (&self.description.generation, &self.description.nodes)
     }
 
-    /// Returns the files that may hold runs which the log with the history `migrated` lacks.
-    pub fn list_unrestored_logs(&self, migrated: &History) -> Vec<String> {
-        // A log knows only some of its commits.
-        let own = &self.description.summary.history;
-        let has_other_entries =
-            own.find_common_length(migrated) < own.get_last_log_id().next_index();
+    pub fn get_handles(&self) -> &[RunHandle] {
+        &self.description.handles
+    }
+
+    /// Returns the files that may hold runs which the current log lacks.
+    pub fn list_unrestored_logs(&self) -> Vec<String> {
+        let has_missing_runs = self.has_missing_runs.load(Ordering::Relaxed);
         let paths =
-            (has_other_entries.then_some(&self.path).into_iter()).chain(&self.pending_imports);
+            (has_missing_runs.then_some(&self.path).into_iter()).chain(&self.pending_imports);
         let paths = paths.filter(|path| path.exists());
         paths.map(|path| path.display().to_string()).collect()
     }
@@ -109,7 +116,28 @@ pub fn copy_log(path: &Path) -> Result<LogCopy> {
     LogCopy::open(path, &directory)
 }
 
-fn describe_log(store: &Store, modified_at: SystemTime) -> Result<Description> {
+/// Returns the `handles` whose runs `state` neither has nor has deleted.
+pub fn list_missing_runs(
+    store: &Store,
+    state: &LogState,
+    handles: Vec<RunHandle>,
+) -> Result<Vec<RunHandle>> {
+    let mut missing = Vec::new();
+    for handle in handles {
+        let target = state.ids.resolve_handle(handle)?;
+        if !state.is_deleted(target) && store.find_handle(state, target.id)? != Some(target) {
+            missing.push(handle);
+        }
+    }
+    Ok(missing)
+}
+
+fn describe_log(copy: &LogCopy, modified_at: SystemTime) -> Result<Description> {
+    let ids = BTreeSet::from_iter([copy.list_ended_ids()?, copy.list_unfinished_ids()].concat());
+    let handles = ids
+        .into_iter()
+        .map(|id| Ok(copy.read_run(id)?.run.get_handle()));
+    let (handles, store) = (handles.collect::<Result<Vec<_>>>()?, copy.get_store());
     let (meta, applied): (SnapshotMeta, Applied) =
         store.read_record("snapshot")?.unwrap_or_default();
     let (mut history, mut membership) = (applied.history, meta.last_membership.membership);
@@ -129,10 +157,14 @@ fn describe_log(store: &Store, modified_at: SystemTime) -> Result<Description> {
     let committed_length = store.read_record("committed_length")?.unwrap_or(0);
     Ok(Description {
         modified_at,
-        summary: LogSummary {
-            history,
-            committed_length: snapshot_length.max(committed_length),
+        summary: LegacySummary {
+            log: LogSummary {
+                history,
+                committed_length: snapshot_length.max(committed_length),
+            },
+            last_handles: handles[handles.len().saturating_sub(LAST_HANDLE_COUNT)..].to_vec(),
         },
+        handles,
         generation: membership.generation,
         nodes: membership.members.nodes.into_keys().collect(),
     })

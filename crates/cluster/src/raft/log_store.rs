@@ -141,6 +141,11 @@ fn write_entries(store: &Store, rows: &[(u64, Vec<u8>)], committed_length: u64) 
     })
 }
 
+/// Whether `store` has ever held an entry or a snapshot.
+pub fn has_entries(store: &Store) -> Result<bool> {
+    Ok(read_log_state(store)?.last_log_id.is_some())
+}
+
 fn read_log_state(store: &Store) -> Result<LogState<Types>> {
     let last_purged_log_id = store.read_record(PURGED_RECORD)?;
     let table = store.begin_read()?.open_table(ENTRIES)?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 
-use super::history::{History, LogSummary};
+use super::history::{History, LegacySummary, LogSummary};
 use super::term::{LogId, Term, Vote};
 use super::types::{Applied, SnapshotMeta, Types};
 use crate::log::{Leader, Run};
@@ -77,7 +77,7 @@ pub enum Reply {
     SnapshotInstalled(Vote),
     Poll(PollResponse),
     CurrentVote(Incarnation, Vote),
-    LegacySummary(Option<LogSummary>),
+    LegacySummary(Option<LegacySummary>),
     Done,
     /// Ids with checksums, in order.
     StoredRuns(Vec<(RunId, u32)>, TransferId),

@@ -3,16 +3,17 @@
 //! A leader serves no client until [`Payload::CompleteMigration`] is applied. The commands before it
 //! are idempotent, so the next leader simply starts again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 
 use anyhow::Result;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use super::history::LogSummary;
-use super::legacy_log::copy_log;
+use super::history::LegacySummary;
+use super::legacy_log::{LegacyLog, copy_log, list_missing_runs};
 use super::member_status::list_members;
 use super::messages::{Reply, Request};
 use super::quorum::{RECOVERY_GRACE, get_max_failed_count};
@@ -25,22 +26,49 @@ use crate::config::{ClusterConfig, Role};
 const PIPELINE_DEPTH: usize = 16;
 
 /// The answer of each member: the summary of its legacy log, if it has one.
-type Summaries = BTreeMap<NodeId, Option<LogSummary>>;
+type Summaries = BTreeMap<NodeId, Option<LegacySummary>>;
 
 /// Migrates whenever this member leads, until the migration is complete. Returns only on failure.
 pub async fn migrate_log(replica: &Replica) -> anyhow::Error {
+    let mut selected_at = BTreeMap::new();
     while replica.is_migration_pending() {
         if replica.has_applied_own_entry()
-            && let Err(error) = attempt_migration(replica).await
+            && let Err(error) = attempt_migration(replica, &mut selected_at).await
         {
             return error.context("cannot migrate the log of the earlier release");
         }
         sleep(replica.timing.heartbeat).await;
     }
+    if let Some(log) = &replica.legacy_log
+        && let Err(error) = track_missing_runs(replica, log).await
+    {
+        return error.into();
+    }
     std::future::pending().await
 }
 
-async fn attempt_migration(replica: &Replica) -> Result<()> {
+/// Returns once the current log has every run of `log`, by the migration or by a restore.
+async fn track_missing_runs(replica: &Replica, log: &LegacyLog) -> std::io::Result<()> {
+    let (mut states, mut handles) = (replica.runs.clone(), log.get_handles().to_vec());
+    loop {
+        let state = states.borrow_and_update().clone();
+        let store = replica.disk.store.clone();
+        let result =
+            tokio::task::spawn_blocking(move || list_missing_runs(&store, &state, handles));
+        handles = result.await?.map_err(std::io::Error::other)?;
+        (log.has_missing_runs).store(!handles.is_empty(), Ordering::Relaxed);
+        if handles.is_empty() || states.changed().await.is_err() {
+            return Ok(());
+        }
+        sleep(replica.timing.heartbeat).await;
+    }
+}
+
+/// `selected_at` holds the time at which this member first selected the log of each other one.
+async fn attempt_migration(
+    replica: &Replica,
+    selected_at: &mut BTreeMap<NodeId, Instant>,
+) -> Result<()> {
     let summaries = collect_summaries(replica).await;
     let is_past_grace = replica.leadership.get_contact().ready_at.elapsed() >= RECOVERY_GRACE;
     if !includes_every_commit(&replica.config, &summaries, is_past_grace) {
@@ -50,8 +78,15 @@ async fn attempt_migration(replica: &Replica) -> Result<()> {
         replica.report_wait(cause, &Vec::from_iter(missing_nodes));
         return Ok(());
     }
-    let history = match select_log(&summaries, replica.node_id) {
-        Some((holder, _)) if holder != replica.node_id => {
+    let is_overdue = |node| {
+        selected_at
+            .get(&node)
+            .is_some_and(|time| time.elapsed() >= RECOVERY_GRACE)
+    };
+    let summaries = remove_overdue_holders(&replica.config, summaries, is_overdue);
+    match select_log(&replica.config, &summaries, replica.node_id) {
+        Some(holder) if holder != replica.node_id => {
+            selected_at.entry(holder).or_insert_with(Instant::now);
             let members = list_members(replica);
             if (members.iter()).any(|member| member.node_id == holder && member.is_current()) {
                 _ = replica.raft.trigger().transfer_leader(holder).await;
@@ -59,16 +94,11 @@ async fn attempt_migration(replica: &Replica) -> Result<()> {
             }
             return Ok(());
         }
-        Some((_, summary)) if propose_runs(replica).await? => summary.history.clone(),
-        Some(_) => return Ok(()),
-        None => Default::default(),
-    };
-    if (replica
-        .raft
-        .client_write(Payload::CompleteMigration(history))
-        .await)
-        .is_ok()
-    {
+        Some(_) if !propose_runs(replica).await? => return Ok(()),
+        _ => {}
+    }
+    let completion = Payload::CompleteMigration(replica.node_id);
+    if replica.raft.client_write(completion).await.is_ok() {
         tracing::info!("migrated the log of the earlier release");
     }
     Ok(())
@@ -84,7 +114,7 @@ async fn collect_summaries(replica: &Replica) -> Summaries {
         }
     };
     let answers = join_all(Vec::from_iter(replica.iter_peers().map(ask_member))).await;
-    let own = (replica.node_id, replica.get_legacy_summary());
+    let own = (replica.node_id, replica.get_legacy_summary().cloned());
     answers.into_iter().flatten().chain([own]).collect()
 }
 
@@ -95,30 +125,59 @@ fn includes_every_commit(
     is_past_grace: bool,
 ) -> bool {
     let member_count = config.count_members();
-    let holders =
-        || (config.iter_nodes()).filter(|(id, _)| matches!(summaries.get(id), Some(Some(_))));
-    let coordinators = holders().filter(|(_, node)| node.role == Role::Coordinator);
-    let had_only_coordinator_votes =
-        (config.legacy.as_ref()).is_some_and(|legacy| legacy.had_only_coordinator_votes);
+    let has_log = |node| matches!(summaries.get(&node), Some(Some(_)));
     summaries.len() == member_count
         || is_past_grace
-            && holders().count() >= member_count - get_max_failed_count(member_count)
-            && (!had_only_coordinator_votes
-                || 2 * coordinators.count() > config.count_nodes(Role::Coordinator))
+            && summaries.values().flatten().count()
+                >= member_count - get_max_failed_count(member_count)
+            && includes_most_voters(config, has_log)
 }
 
-/// Returns the latest of the logs that hold the committed entries of the most members. Unless the logs
-/// have forked, that is the latest of all. Of equal logs, it is that of `leader`.
-fn select_log(summaries: &Summaries, leader: NodeId) -> Option<(NodeId, &LogSummary)> {
+/// Whether `predicate` holds for most of the members that voted in the earlier release.
+fn includes_most_voters(config: &ClusterConfig, predicate: impl Fn(NodeId) -> bool) -> bool {
+    let had_worker_votes =
+        (config.legacy.as_ref()).is_none_or(|legacy| !legacy.had_only_coordinator_votes);
+    let voters = || {
+        (config.iter_nodes()).filter(|(_, node)| had_worker_votes || node.role == Role::Coordinator)
+    };
+    2 * voters().filter(|&(id, _)| predicate(id)).count() > voters().count()
+}
+
+/// A holder that has not taken over within the grace period counts as missing, if the others suffice.
+fn remove_overdue_holders(
+    config: &ClusterConfig,
+    summaries: Summaries,
+    is_overdue: impl Fn(NodeId) -> bool,
+) -> Summaries {
+    let mut remaining = summaries.clone();
+    remaining.retain(|&node, _| !is_overdue(node));
+    match includes_every_commit(config, &remaining, true) {
+        true => remaining,
+        false => summaries,
+    }
+}
+
+/// Returns the holder of the latest log, unless the logs have forked. Of equal logs, it is `leader`.
+///
+/// A fork loses to the logs that hold the committed entries of more members. A log knows only some of
+/// its commits, so the fork also loses if most members and most voters have entries that it lacks.
+fn select_log(config: &ClusterConfig, summaries: &Summaries, leader: NodeId) -> Option<NodeId> {
     let logs = || (summaries.iter()).filter_map(|(&node, log)| Some((node, log.as_ref()?)));
-    logs().max_by_key(|&(node, log)| {
-        let contained = logs().filter(|(_, other)| other.is_committed_in(&log.history));
+    let rank_log = |&(node, summary): &(NodeId, &LegacySummary)| {
+        let history = &summary.log.history;
+        let contained = logs().filter(|(_, other)| other.log.is_committed_in(history));
+        let rivals = logs().filter(|(_, other)| other.has_entries_beyond(summary));
+        let rivals = BTreeSet::from_iter(rivals.map(|(node, _)| node));
+        let is_outvoted = 2 * rivals.len() > config.count_members()
+            && includes_most_voters(config, |node| rivals.contains(&node));
         (
             contained.count(),
-            log.history.get_last_log_id(),
+            !is_outvoted,
+            history.get_last_log_id(),
             node == leader,
         )
-    })
+    };
+    logs().max_by_key(rank_log).map(|(node, _)| node)
 }
 
 /// Commits the runs of this member's legacy log. Returns `false` if it loses the leadership.
@@ -154,45 +213,114 @@ async fn propose_runs(replica: &Replica) -> Result<bool> {
 
 #[cfg(test)]
 mod tests {
+    use fleetcheck_job::RunSpec;
+
     use super::*;
-    use crate::raft::history::History;
+    use crate::config::{LegacyConfig, NodeConfig};
+    use crate::log::{RunHandle, Submission};
+    use crate::raft::history::{History, LogSummary};
     use crate::raft::term::{LogId, Term, Vote};
 
+    /// Node 0 is the coordinator.
+    fn create_config(member_count: usize, had_only_coordinator_votes: bool) -> ClusterConfig {
+        let mut nodes = vec![NodeConfig::default(); member_count];
+        nodes[0].role = Role::Coordinator;
+        ClusterConfig {
+            cluster_id: String::new(),
+            nodes,
+            revoked_credentials: Default::default(),
+            legacy: Some(LegacyConfig {
+                had_only_coordinator_votes,
+                ..Default::default()
+            }),
+            path: Default::default(),
+        }
+    }
+
     /// `log_ids` holds the term and the last index of each leader.
-    fn create_summary(log_ids: &[(u64, u64)], committed_length: u64) -> Option<LogSummary> {
+    fn create_summary(log_ids: &[(u64, u64)], committed_length: u64) -> Option<LegacySummary> {
         let mut history = History::default();
         for &(term, index) in log_ids {
             history.insert_log_id(LogId::new(Vote::new(Term::from(term), 0).leader_id, index));
         }
-        Some(LogSummary {
-            history,
-            committed_length,
+        Some(LegacySummary {
+            log: LogSummary {
+                history,
+                committed_length,
+            },
+            last_handles: Vec::new(),
         })
+    }
+
+    fn select_holder(
+        logs: &[&Option<LegacySummary>],
+        had_only_coordinator_votes: bool,
+    ) -> Option<NodeId> {
+        let summaries = (0..).zip(logs.iter().map(|&log| log.clone())).collect();
+        select_log(
+            &create_config(logs.len(), had_only_coordinator_votes),
+            &summaries,
+            1,
+        )
     }
 
     #[test]
     fn the_latest_log_outweighs_logs_that_only_lag() {
-        let lagging = create_summary(&[(1, 30)], 20);
+        let lagging = create_summary(&[(1, 20)], 15);
         // Log formats 1 and 2 keep no ids of purged entries.
         for latest in [
             create_summary(&[(1, 25), (2, 40)], 0),
             create_summary(&[(5, 90)], 80),
         ] {
-            let summaries = [
-                (0, lagging.clone()),
-                (1, latest),
-                (2, lagging.clone()),
-                (3, None),
-            ];
-            assert_eq!(select_log(&summaries.into(), 0).unwrap().0, 1);
+            assert_eq!(
+                select_holder(&[&latest, &lagging, &lagging, &None], false),
+                Some(0)
+            );
         }
     }
 
     #[test]
+    fn workers_without_a_vote_do_not_outweigh_the_coordinator() {
+        let (latest, superseded) = (
+            create_summary(&[(1, 25), (2, 40)], 0),
+            create_summary(&[(1, 30)], 0),
+        );
+        assert_eq!(
+            select_holder(&[&latest, &superseded, &superseded], true),
+            Some(0)
+        );
+    }
+
+    #[test]
     fn a_fork_with_a_later_term_does_not_outweigh_most_logs() {
-        let current = create_summary(&[(1, 10), (2, 30)], 25);
-        let fork = create_summary(&[(1, 20), (7, 50)], 45);
-        let summaries = [(0, fork), (1, current.clone()), (2, current)];
-        assert_eq!(select_log(&summaries.into(), 1).unwrap().0, 1);
+        // Log formats 1 and 2 record no commit index.
+        for [current_length, fork_length] in [[25, 45], [0, 0]] {
+            let current = create_summary(&[(1, 10), (2, 30)], current_length);
+            let fork = create_summary(&[(1, 20), (7, 50)], fork_length);
+            assert_eq!(select_holder(&[&fork, &current, &current], false), Some(1));
+        }
+    }
+
+    #[test]
+    fn a_longer_fork_with_equal_terms_does_not_outweigh_most_logs() {
+        let [current, fork] = [30, 50].map(|index| {
+            let handle = RunHandle::new(2, &Submission::new(RunSpec::new("model.m", "")));
+            create_summary(&[(1, index)], 0).map(|summary| LegacySummary {
+                last_handles: vec![handle],
+                ..summary
+            })
+        });
+        assert_eq!(select_holder(&[&fork, &current, &current], false), Some(1));
+    }
+
+    #[test]
+    fn a_holder_that_does_not_take_over_is_skipped_only_if_two_thirds_have_logs() {
+        let config = create_config(3, false);
+        let [earlier, latest] = [30, 31].map(|index| create_summary(&[(1, index)], 20));
+        for (third_log, expected) in [(earlier.clone(), 1), (None, 0)] {
+            let summaries = [(0, latest.clone()), (1, earlier.clone()), (2, third_log)];
+            let summaries = remove_overdue_holders(&config, summaries.into(), |node| node == 0);
+            assert_eq!(select_log(&config, &summaries, 1), Some(expected));
+        }
     }
 }

@@ -49,6 +49,7 @@ use self::handover::{hand_over_if_partitioned, hand_over_leadership};
 use self::leader_monitor::track_leadership;
 pub use self::legacy_log::LegacyLog;
 use self::link::Connector;
+pub use self::log_store::has_entries;
 use self::migration::migrate_log;
 use self::replica::Replica;
 use self::service::LogService;
@@ -87,6 +88,7 @@ impl LogMember {
         tokio::select! {
             biased;
             error = replica.disk.wait_for_failure() => error,
+            error = replica.builds.wait_for_outdated_file() => error,
             error = track_leadership(replica) => error,
             error = run_elections(replica) => error,
             error = replica.transport.issuer.admit_nodes(&replica.raft) => error,

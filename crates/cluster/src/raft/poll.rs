@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::messages::{Formation, PollResponse};
-use super::quorum::{DiskState, RECOVERY_GRACE, get_max_failed_count};
+use super::quorum::{DiskState, RECOVERY_GRACE, Voter, is_recovery_quorum};
 use super::recovery::{Electorate, Participant};
 use crate::NodeId;
 
@@ -62,6 +62,16 @@ fn has_other_commits(response: &PollResponse) -> bool {
     response.committed_length > response.common_length
 }
 
+fn classify_disk(response: &PollResponse, is_forming: bool) -> DiskState {
+    if response.is_confirmed {
+        DiskState::Confirmed
+    } else if response.last_log_id.is_some() || is_forming {
+        DiskState::Restarted
+    } else {
+        DiskState::Empty
+    }
+}
+
 impl Poll {
     pub fn get_own_response(&self) -> &PollResponse {
         &self.responses[&self.candidate]
@@ -83,9 +93,14 @@ impl Poll {
             && self.has_majority(|response| response.is_confirmed && self.would_vote(response))
     }
 
-    /// Whether too few members have answered for a recovery, whatever their logs hold.
+    /// Whether the members that have answered could never be a recovery quorum, even if all voted.
     pub fn is_isolated(&self) -> bool {
-        self.responses.len() < self.member_count - get_max_failed_count(self.member_count)
+        let is_forming = self.find_formation().is_some();
+        let voters = self.responses.values().map(|response| Voter {
+            disk: classify_disk(response, is_forming),
+            is_past_grace: true,
+        });
+        !is_recovery_quorum(self.member_count, voters)
     }
 
     pub fn decide(&self) -> Decision {
@@ -154,13 +169,7 @@ impl Poll {
         };
         let create_participant = |response: &PollResponse| Participant {
             incarnation: response.incarnation,
-            disk: if response.is_confirmed {
-                DiskState::Confirmed
-            } else if response.last_log_id.is_some() || formation.is_some() {
-                DiskState::Restarted
-            } else {
-                DiskState::Empty
-            },
+            disk: classify_disk(response, formation.is_some()),
             remaining_grace: grace.saturating_sub(response.leaderless_time),
         };
         let voters = (self.responses.iter()).filter(|(_, response)| self.would_vote(response));
@@ -236,6 +245,12 @@ mod tests {
         assert_eq!(poll.decide(), Decision::Defer(2));
         let poll = poll.change(&[0, 1, 2, 3, 4], pass_grace);
         assert_eq!(poll.decide(), Decision::Recover);
+    }
+
+    #[test]
+    fn an_empty_member_does_not_end_the_isolation_of_a_candidate() {
+        assert!(create_poll(6, &[9, 0, 8, 8]).is_isolated());
+        assert!(!create_poll(6, &[9, 8, 8, 8]).is_isolated());
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -13,7 +14,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use super::disk::Disk;
-use super::history::LogSummary;
+use super::history::LegacySummary;
 use super::leadership::Leadership;
 use super::legacy_log::LegacyLog;
 use super::link::{Connector, Links};
@@ -221,12 +222,12 @@ impl Replica {
         self.get_last_log_id().is_some() || self.get_legacy_summary().is_some()
     }
 
-    pub fn get_legacy_summary(&self) -> Option<LogSummary> {
-        self.legacy_log.as_ref()?.get_summary().cloned()
+    pub fn get_legacy_summary(&self) -> Option<&LegacySummary> {
+        self.legacy_log.as_ref()?.get_summary()
     }
 
     pub fn is_migration_pending(&self) -> bool {
-        self.config.legacy.is_some() && self.disk.history.migrated.lock().is_none()
+        self.config.legacy.is_some() && !self.disk.history.is_migrated.load(Ordering::Relaxed)
     }
 
     /// Whether this node leads, and has applied an entry of its term.
@@ -279,14 +280,11 @@ impl Replica {
     }
 
     pub fn create_report(&self) -> FollowerReport {
-        let migrated = self.disk.history.migrated.lock();
-        let logs = self.legacy_log.as_ref().zip(migrated.as_ref());
         FollowerReport {
             is_disk_low: self.disk.store.is_disk_low(),
             requests_leadership: false,
-            unrestored_logs: logs.map_or_else(Vec::new, |(log, migrated)| {
-                log.list_unrestored_logs(migrated)
-            }),
+            unrestored_logs: (self.legacy_log.as_ref())
+                .map_or_else(Vec::new, LegacyLog::list_unrestored_logs),
         }
     }
 

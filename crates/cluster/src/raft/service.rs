@@ -224,7 +224,9 @@ impl LogService {
             Request::Poll(Some(history)) => Reply::Poll(self.answer_candidate(history).await?),
             Request::Poll(None) => Reply::Poll(self.replica.create_poll_response()),
             Request::GetVote => Reply::CurrentVote(incarnation, self.replica.read_vote().await?),
-            Request::GetLegacySummary => Reply::LegacySummary(self.replica.get_legacy_summary()),
+            Request::GetLegacySummary => {
+                Reply::LegacySummary(self.replica.get_legacy_summary().cloned())
+            }
             Request::Probe(nodes) => {
                 Reply::ReachableCount(count_reachable_nodes(&self.replica, nodes).await)
             }

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
@@ -48,7 +49,9 @@ impl StateMachine {
         let tracker = &self.disk.history;
         tracker.record_commit(meta.last_log_id.next_index());
         *tracker.applied.lock() = applied.history;
-        *tracker.migrated.lock() = applied.migrated_history;
+        tracker
+            .is_migrated
+            .store(applied.is_migrated, Ordering::Relaxed);
         self.meta = meta;
         self.runs.send_replace(applied.runs);
     }
@@ -99,7 +102,7 @@ impl RaftStateMachine<Types> for StateMachine {
     where
         Entries: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let (mut commands, mut responders, mut migrated_history) = (Vec::new(), Vec::new(), None);
+        let (mut commands, mut responders, mut is_migrated) = (Vec::new(), Vec::new(), false);
         while let Some((entry, responder)) = entries.try_next().await? {
             responders.push((
                 responder,
@@ -110,8 +113,8 @@ impl RaftStateMachine<Types> for StateMachine {
                 EntryPayload::Normal(Payload::Run(command)) => {
                     commands.push(command);
                 }
-                EntryPayload::Normal(Payload::CompleteMigration(history)) => {
-                    migrated_history = Some(history);
+                EntryPayload::Normal(Payload::CompleteMigration(_)) => {
+                    is_migrated = true;
                 }
                 EntryPayload::Membership(membership) => {
                     self.meta.last_membership =
@@ -122,9 +125,7 @@ impl RaftStateMachine<Types> for StateMachine {
             (self.disk.history.applied.lock()).insert_log_id(entry.log_id);
         }
         let mut responses = self.apply_commands(commands).await?.into_iter();
-        if migrated_history.is_some() {
-            *self.disk.history.migrated.lock() = migrated_history;
-        }
+        (self.disk.history.is_migrated).fetch_or(is_migrated, Ordering::Relaxed);
         for (responder, is_command) in responders {
             let response = is_command.then(|| responses.next()).flatten();
             if let Some(responder) = responder {
@@ -141,7 +142,7 @@ impl RaftStateMachine<Types> for StateMachine {
                 meta: self.meta.clone(),
                 snapshot: Applied {
                     runs: self.runs.borrow().clone(),
-                    migrated_history: self.disk.history.migrated.lock().clone(),
+                    is_migrated: self.disk.history.is_migrated.load(Ordering::Relaxed),
                     history: self.disk.history.applied.lock().clone(),
                 },
             },

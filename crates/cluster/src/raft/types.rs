@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::history::History;
 use super::membership::Membership;
 use super::term::Term;
-use crate::RunId;
 use crate::log::{Command, LogState, Rejection};
+use crate::{NodeId, RunId};
 
 openraft::declare_raft_types!(
     pub Types:
@@ -31,8 +31,8 @@ pub type Snapshot = alias::SnapshotOf<Types, Applied>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Payload {
     Run(Command),
-    /// Follows the runs of the legacy log that has this history.
-    CompleteMigration(History),
+    /// Follows the runs of the legacy log of this member.
+    CompleteMigration(NodeId),
 }
 
 impl fmt::Display for Payload {
@@ -50,5 +50,5 @@ pub struct Applied {
     pub runs: Arc<LogState>,
     pub history: History,
     /// See [`Payload::CompleteMigration`].
-    pub migrated_history: Option<History>,
+    pub is_migrated: bool,
 }

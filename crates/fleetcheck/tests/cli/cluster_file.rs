@@ -14,7 +14,7 @@ fn clients_refuse_a_revoked_credential() {
     copy_client_files(&sandbox, "other");
     revoke_credential(&sandbox, "cluster", "node-4");
     // An earlier release has removed the node from this file.
-    let header = "version = 2\nvoters = 'all'\ngeneration = [7]\nremoved_nodes = [4]";
+    let header = "version = 2\nvoters = 'all'\ngeneration = []\nremoved_nodes = [4]";
     sandbox.write_file(
         "other/cluster.toml",
         sandbox

@@ -28,6 +28,7 @@ mod java_operators;
 mod language;
 mod local_cluster;
 mod log_recovery;
+mod migration_faults;
 mod model_library;
 mod nested_values;
 mod node_changes;

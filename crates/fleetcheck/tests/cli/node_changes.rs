@@ -136,6 +136,15 @@ fn a_node_whose_file_lists_other_members_is_refused() {
         &text[..text.rfind("[[nodes]]").unwrap()],
     );
     cluster.kill_node(3);
+    let output = sandbox.run_command(
+        "worker --node 3 --data-dir cluster/node-3 --cluster shrunk",
+        2,
+    );
+    assert_contains(
+        &output.stderr,
+        "is the log of 5 nodes, but the cluster file has 4",
+    );
+    fs::remove_file(cluster.get_log_path(3)).unwrap();
     cluster.restart_node_with_options(3, "--cluster shrunk");
     wait_for_log_line(
         &sandbox,
@@ -143,4 +152,25 @@ fn a_node_whose_file_lists_other_members_is_refused() {
         "its cluster file has 5 nodes, but this one has 4",
     );
     wait_until(|| !cluster.get_status().members[3].is_up);
+
+    cluster.kill_node(3);
+    cluster.restart_node(3);
+    wait_for_voters(&mut cluster.create_client(), 5);
+}
+
+#[test]
+fn a_client_refuses_a_leader_that_lacks_some_of_its_nodes() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = TestCluster::start(&sandbox, 1);
+    copy_cluster_files(&sandbox, "whole");
+    let address = cluster.get_address(0).replace(".1:", ".9:");
+    let text = sandbox
+        .read_file("cluster/cluster.toml")
+        .replace("node_count = 4", "node_count = 5");
+    sandbox.write_file(
+        "whole/cluster.toml",
+        format!("{text}[[nodes]]\nrole = 'worker'\naddress = '{address}'\n"),
+    );
+    sandbox.run_command("submit model.m --timeout 2s --cluster whole", 3);
+    assert_eq!(cluster.create_client().list_runs(9).unwrap(), []);
 }

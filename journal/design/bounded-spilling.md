@@ -42,6 +42,30 @@ A ranking cuts the origins at sampled quantiles. Each slice takes two rounds, it
 Each slice reads the whole level twice, so the cost is quadratic in the level, but only one level in four or five is ranked.
 A member whose origins crowd into one slice exceeds its share by that skew.
 
+## Results
+
+Eight one-thread workers, on eight cores that other jobs also used, so the seconds are rough. These are single runs, with files in the page cache.
+No run restarted, and the counts and digests of the replicated log equal those of its runs in memory.
+
+| Model | Limit of a worker | Before | Now | Peak disk |
+|---|---|---|---|---|
+| Replicated log, 305,324,295 states | 280 MiB | Failed twice | 142 s | 7.2 GiB |
+| | 84 MiB, a tenth of its need | Failed twice | 257 s | 9.6 GiB |
+| Replicated log, 97,134,133 states | 110 MiB | Failed once | 71 s | 2.2 GiB |
+| | 84 MiB | Failed twice | 95 s | 3.9 GiB |
+| Neon, 88,098,003 states | 256 MiB | Failed twice | 208 s | 6.2 GiB |
+
+Runs that finished before cost the same. In CPU seconds, alternately, for the 97 million states:
+
+| Run | `9e36f784` | Now |
+|---|---|---|
+| One process, 8 threads, in memory | 163, 164, 158 | 155, 166, 167 |
+| The same in 700 MiB | 246, 250 | 258, 249 |
+| Eight workers, in memory | 174, 159, 163 | 165, 162, 175 |
+| Eight workers of 200 MiB | 209, 214 | 219, 208 |
+
+Still in memory, and growing with a level: the descriptors of its chunks and of spilled blocks, at under 1% of their data. A sole shard is never partitioned.
+
 ## Why no result changes
 
 - Equal states have equal hashes, so they meet in one partition. The order within a level never mattered: the least origin wins.
@@ -51,4 +75,5 @@ A member whose origins crowd into one slice exceeds its share by that skew.
   breaks the ledger's rule that a level expands what it inserted.
 
 `memory_tests.rs` loses a member in every round of a partitioned search, and `flat_tests.rs` compares sliced rankings with a sequential search.
-Both assert that they reach the mechanism.
+Tests of both assert that they reach the mechanism. They catch two planted bugs: a rollback that leaves its states in the partitions, and ranks that
+omit the earlier slices.

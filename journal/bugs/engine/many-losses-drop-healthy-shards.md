@@ -16,3 +16,16 @@ Sharing makes the survivors grow, which once filled a disk and restarted the run
 used half of its disk limit, the ranges still go by deficit. An empty member then also takes the shards that such a survivor has not finished rebuilding.
 
 Sharing leaves the replacement nearly empty until the next move of shards.
+
+## Turnover is not fixed
+
+With one of eight workers wiped every 30 s, the replicated log of 305 million states (80 s without faults) stopped advancing at 63%.
+With 97 million states and a loss every 11 s, neither version finished in 3.5 times its fault-free time:
+
+| Version | Fault-free seconds | States when stopped |
+|---|---|---|
+| `9e36f784` | 23, 21 | 95%, 95% |
+| Now | 31, 27 | 55%, 80% |
+
+Other jobs shared the cores, and a slower run meets more losses, so this shows no gain from sharing and does not exclude a cost. The survivors' sender logs
+do not cover inherited ranges, so after a few losses everything is expanded again under either policy.

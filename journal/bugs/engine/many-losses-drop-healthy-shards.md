@@ -29,3 +29,14 @@ With 97 million states and a loss every 11 s, neither version finished in 3.5 ti
 
 Other jobs shared the cores, and a slower run meets more losses, so this shows no gain from sharing and does not exclude a cost. The survivors' sender logs
 do not cover inherited ranges, so after a few losses everything is expanded again under either policy.
+
+So both policies were compared in one process, whose eight members run in turn. The replicated log with its default constants had a member replaced five times,
+between 1 and 10 million states. The figures are sums over the rounds of the slowest member's CPU seconds, from one run each.
+
+| Policy | Rebuilding | Exploring | Moving shards | Sampling | Total |
+|---|---|---|---|---|---|
+| By deficit | 3.25 | 1.79 | 0 | 0.37 | 5.41 |
+| Shared | 2.31 | 2.25 | 0.86 | 0.39 | 5.81 |
+
+Sharing shortens a rebuild by 29%, and the fifth by 41%. On eight members, filling the replacement afterwards costs slightly more than that saves.
+It should pay on more members, where each replays less of its log while a lone replacement takes as long; that was not measured. A cheap move would settle it.

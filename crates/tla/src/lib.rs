@@ -3,6 +3,7 @@
 mod builtin;
 mod checks;
 mod community;
+mod commutative_recursion;
 mod config;
 mod constants;
 mod environment;

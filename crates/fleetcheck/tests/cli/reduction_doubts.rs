@@ -141,6 +141,71 @@ fn operators_that_keep_the_symmetry_are_no_doubt() {
 }
 
 #[test]
+fn a_recursion_by_choose_is_a_doubt_unless_it_is_a_sum() {
+    let choice = r"IF S = {} THEN 0 ELSE LET x == CHOOSE y \in S : TRUE IN";
+    let weight = "(IF x = owner THEN 2 ELSE 1)";
+    for (header, step, call, has_doubt) in [
+        (
+            "RECURSIVE F(_) F(S)",
+            r"W + F(S \ {x})",
+            "F(members)",
+            false,
+        ),
+        (
+            "RECURSIVE F(_, _) F(n, S)",
+            r"F(n, S \ {x}) + n * W",
+            "F(2, members)",
+            false,
+        ),
+        (
+            r"F[S \in SUBSET members]",
+            r"W + F[S \ {x}]",
+            "F[members]",
+            false,
+        ),
+        (
+            "RECURSIVE F(_) F(S)",
+            r"W + 2 * F(S \ {x})",
+            "F(members)",
+            true,
+        ),
+        (
+            "RECURSIVE F(_) F(S)",
+            r"W * Cardinality(S) + F(S \ {x})",
+            "F(members)",
+            true,
+        ),
+        (
+            "RECURSIVE F(_) F(S)",
+            r"W + F(S \ {x, owner})",
+            "F(members)",
+            true,
+        ),
+        (
+            "RECURSIVE F(_, _) F(n, S)",
+            r"n * W + F(n + 1, S \ {x})",
+            "F(1, members)",
+            true,
+        ),
+    ] {
+        let definition = format!("{header} == {choice} {}", step.replace('W', weight));
+        for body in [
+            format!("LET {definition} IN {call} < 99"),
+            format!("TRUE {definition} Small == {call} < 99"),
+        ] {
+            let invariant = if body.starts_with("LET") {
+                ""
+            } else {
+                "INVARIANT Small"
+            };
+            let sandbox = create_symmetric_sandbox(&body, &format!("{UNBOUNDED} {invariant}"));
+            let result = check_main(&sandbox, "--allow symmetry", 0);
+            assert_eq!(result["doubts"].is_array(), has_doubt, "{body}");
+        }
+    }
+}
+
+#[test]
 fn a_quantified_property_is_a_doubt_only_over_an_asymmetric_set() {
     for (set, has_doubt) in [("Nodes", false), (r"{CHOOSE node \in Nodes : TRUE}", true)] {
         let body = format!(r"TRUE  Always == \A node \in {set} : [](owner = node \/ owner # node)");

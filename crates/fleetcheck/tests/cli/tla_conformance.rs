@@ -51,8 +51,13 @@ fn check_cases(file_name: &str) {
         sandbox.write_file("Main.cfg", "");
         write_files(&sandbox, shared_files);
         write_files(&sandbox, case);
-        let mut command = sandbox
-            .create_command("check Main.tla --json --threads 1 --memory-limit 2GiB --allow all");
+        let mut command =
+            sandbox.create_command("check Main.tla --json --threads 1 --memory-limit 2GiB");
+        command.args(
+            list_values(case, "%% allow ")
+                .iter()
+                .flat_map(|it| ["--allow", it]),
+        );
         let output = Output::from(command.output().unwrap());
         let (outcome, lines) = summarize_output(&output);
         let is_match = list_values(case, "%% expect ") == [&outcome]

@@ -12,15 +12,15 @@ use crate::support::{COUNTER, Output, Sandbox, assert_contains, wait_until};
 
 const MODULE: &str = r"---- MODULE Hide ----
 EXTENDS Naturals
-CONSTANT N
+CONSTANTS N, Limit
 VARIABLES a, b, c, hidden
 Init == a = 0 /\ b = 0 /\ c = 0 /\ hidden = 0
 Next == \/ a' = (a + 1) % N /\ UNCHANGED <<b, c, hidden>>
         \/ b' = (b + 1) % N /\ UNCHANGED <<a, c, hidden>>
         \/ c' = (c + 1) % N /\ UNCHANGED <<a, b, hidden>>
-        \/ hidden < 3 /\ hidden' = hidden + 1 /\ UNCHANGED <<a, b, c>>
+        \/ hidden < Limit /\ hidden' = hidden + 1 /\ UNCHANGED <<a, b, c>>
 View == <<a, b, c>>
-Inv == hidden < 3
+Inv == hidden < Limit
 ====";
 
 /// Exceeds the age of a check at which its walks start.
@@ -30,7 +30,8 @@ const PAUSE: Duration = Duration::from_secs(3);
 fn create_finite_sandbox(size: u32) -> Sandbox {
     let sandbox = Sandbox::new(COUNTER);
     sandbox.write_file("Hide.tla", MODULE);
-    let config = format!("INIT Init NEXT Next INVARIANT Inv VIEW View CONSTANT N = {size}");
+    let config =
+        format!("INIT Init NEXT Next INVARIANT Inv VIEW View CONSTANTS N = {size} Limit = 3");
     sandbox.write_file("Hide.cfg", config);
     sandbox.set_breakpoint("auditing", 0);
     sandbox
@@ -47,15 +48,16 @@ fn check_module(size: u32, options: &str, pause: Duration) -> Value {
     Output::from(child.wait_with_output().unwrap()).parse_json()
 }
 
-fn assert_same_result_everywhere(size: u32, expected_verdict: &str) {
-    let expected = check_module(size, "--threads 1 --memory-limit 128MiB", Duration::ZERO);
+fn assert_same_result_everywhere(size: u32, common_options: &str, expected_verdict: &str) {
+    let check = |options, pause| check_module(size, &format!("{common_options} {options}"), pause);
+    let expected = check("--threads 1 --memory-limit 128MiB", Duration::ZERO);
     assert_eq!(expected["verdict"], expected_verdict);
     for (options, pause) in [
         ("--threads 2 --memory-limit 1GiB", Duration::ZERO),
         ("--threads 1 --memory-limit 1GiB", PAUSE),
         ("--threads 1 --memory-limit 1GiB --local-cluster 2", PAUSE),
     ] {
-        let result = check_module(size, options, pause);
+        let result = check(options, pause);
         for field in ["verdict", "states", "violation"] {
             assert_eq!(result[field], expected[field], "{field} with {options}");
         }
@@ -64,12 +66,18 @@ fn assert_same_result_everywhere(size: u32, expected_verdict: &str) {
 
 #[test]
 fn a_pause_does_not_change_the_verdict_of_a_small_search() {
-    assert_same_result_everywhere(5, "violation");
+    assert_same_result_everywhere(5, "", "violation");
+}
+
+/// Walks would soon find this violation, which lies beyond the bounded search.
+#[test]
+fn a_pause_does_not_reveal_a_deep_violation_to_a_small_search() {
+    assert_same_result_everywhere(5, "--const Limit=300 --allow view", "verified");
 }
 
 #[test]
 fn a_pause_does_not_change_the_verdict_of_a_large_search() {
-    assert_same_result_everywhere(60, "violation");
+    assert_same_result_everywhere(60, "", "violation");
 }
 
 /// Checks 2^17 states with a `VIEW` that hides the variable `hidden`, and returns the verdict.

@@ -34,6 +34,8 @@ pub struct Compiler<'a> {
     pub order_sites: OrderSites,
     /// The innermost expression being compiled that is not part of a built-in module.
     user_span: Span,
+    /// These are no order sites.
+    commutative_choices: Vec<&'a Expr>,
     specification: &'a Specification,
     operators: OperatorTable<'a>,
     dependencies: DependencyTable,
@@ -65,6 +67,7 @@ impl<'a> Compiler<'a> {
             unsupported: Vec::new(),
             order_sites: OrderSites::default(),
             user_span: Span::default(),
+            commutative_choices: specification.list_commutative_choices(),
             specification,
             operators: OperatorTable::default(),
             dependencies: DependencyTable::new(&specification.definitions),
@@ -241,7 +244,9 @@ impl<'a> Compiler<'a> {
             ExprKind::Binder(binder, patterns, body) => {
                 let (mut bounds, inner) = self.compile_bounds(patterns, environment, context)?;
                 let mut body = self.compile_expression(body, &inner, context)?;
-                if *binder == Binder::Choose {
+                let is_expression = |it: &&Expr| std::ptr::eq(*it, expression);
+                if *binder == Binder::Choose && !self.commutative_choices.iter().any(is_expression)
+                {
                     self.add_order_site(OrderOperator::Choose, bounds[0].0);
                 }
                 for (bound, (register, set)) in patterns.iter().zip(&mut bounds) {

@@ -60,7 +60,7 @@ The file is a stream of the database's own rows, with a count and a SHA-256. A C
 The reader loads it into a temporary database, so backups and raw logs share one path, and nothing is restored before every file is verified.
 
 A scheduled backup of an empty new cluster would replace the only copy of the lost runs. The first guard compared cluster ids. An independent test rolled all
-disks back, which keeps the id, and lost the runs. The guard now compares the runs. That test also passed the `log.redb` of an upgraded node, whose later runs are in `log-4.redb`.
+disks back, which keeps the id, and lost the runs. The guard now compares the runs. That test also passed the `log.redb` of an upgraded node, whose later runs were then in another file. [The upgrade](replicated-log.md#migration) now renames the old log instead.
 
 ## Delayed requests
 

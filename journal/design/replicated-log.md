@@ -96,7 +96,10 @@ An independent, model-run test broke the first version of the migration in four 
 | Take the removed nodes of a cluster file of version 1 from the member's own old log, or else count them as down | That is safe, but after every disk was replaced, no member could lead. | The current log records its members. A node that knows nothing asks a running one before it starts. |
 | Only members compare their lists | Three founders of nine with the file from before the additions migrated alone, and served current clients. | A client refuses a node that lacks its generation or its nodes, and a node refuses a file that is older than its log. |
 
-Such founders with old disks too exit once a member shows a later list of at least twice their size. Exiting for any later list would let one old disk, from before a
+The old log first kept the name `log.redb`, beside a new file. But the manual had told users to back up by copying `log.redb`, and such a job would have kept
+succeeding with a frozen log. The first start now renames it. redb cannot open the file of a killed process without writing, so its owner is read through an overlay that keeps writes in memory.
+
+Founders with old disks and the old file exit once a member shows a later list of at least twice their size. Exiting for any later list would let one old disk, from before a
 restore that has undone a removal, stop the cluster. Below twice the size, a third cannot be a quorum of the old list.
 
 ## Evidence

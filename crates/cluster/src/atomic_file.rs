@@ -1,4 +1,4 @@
-//! Creates and deletes files so that a crash leaves the old state or the new one.
+//! Creates, renames and deletes files so that a crash leaves the old state or the new one.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -20,6 +20,12 @@ pub fn write_file_atomically(path: &Path, content: &[u8]) -> Result<()> {
 
 pub fn remove_file_durably(path: &Path) -> io::Result<()> {
     std::fs::remove_file(path)?;
+    sync_directory(path)
+}
+
+/// Both paths must be in one directory.
+pub fn rename_file_durably(path: &Path, new_path: &Path) -> io::Result<()> {
+    std::fs::rename(path, new_path)?;
     sync_directory(path)
 }
 

@@ -24,8 +24,8 @@ const BOOTSTRAP_FILE_NAME: &str = "bootstrap";
 const BOOTSTRAP_TEXT: &str = "The first client command in this directory creates the log of the cluster, \
     and deletes this file. Do not copy it.\n";
 pub(crate) const LOG_FILE_NAME: &str = "log.redb";
-/// The log of a cluster of an earlier release, whose own log stays in [`LOG_FILE_NAME`].
-pub(crate) const MIGRATED_LOG_FILE_NAME: &str = "log-4.redb";
+/// The log of an earlier release, which the first start renames.
+pub(crate) const LEGACY_LOG_FILE_NAME: &str = "log.legacy.redb";
 
 /// What a cluster file of version 1 or 2 says about the logs that are to be migrated.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -161,15 +161,6 @@ impl ClusterConfig {
                 "cannot delete {}: {error}; delete it yourself",
                 path.display()
             );
-        }
-    }
-
-    /// Returns the path of the log in `data_directory`, and that of the log of an earlier release.
-    pub(crate) fn get_log_paths(&self, data_directory: &Path) -> (PathBuf, Option<PathBuf>) {
-        let path = data_directory.join(LOG_FILE_NAME);
-        match self.legacy {
-            Some(_) => (data_directory.join(MIGRATED_LOG_FILE_NAME), Some(path)),
-            None => (path, None),
         }
     }
 

@@ -14,7 +14,7 @@ use fleetcheck_job::StopFlag;
 use redb::Durability;
 
 use crate::RunId;
-use crate::config::{LOG_FILE_NAME, MIGRATED_LOG_FILE_NAME};
+use crate::config::LOG_FILE_NAME;
 use crate::log::{
     Outcome, Run, RunHandle, RunIdSet, RunSummary, Selection, SelectionError, Submission,
 };
@@ -99,8 +99,7 @@ impl LocalLog {
     }
 
     fn refuse_node_directory(&self) -> Result<(), NodeDirectory> {
-        let mut node_logs = [LOG_FILE_NAME, MIGRATED_LOG_FILE_NAME].into_iter();
-        match !self.path.exists() && node_logs.any(|name| self.path.with_file_name(name).exists()) {
+        match !self.path.exists() && self.path.with_file_name(LOG_FILE_NAME).exists() {
             true => Err(NodeDirectory(self.path.with_file_name(""))),
             false => Ok(()),
         }

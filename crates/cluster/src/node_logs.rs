@@ -10,10 +10,11 @@ use redb::Durability;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::NodeId;
-use crate::config::ClusterConfig;
+use crate::atomic_file::rename_file_durably;
+use crate::config::{ClusterConfig, LEGACY_LOG_FILE_NAME, LOG_FILE_NAME};
 use crate::net::{MemberList, Network};
 use crate::raft::{LegacyLog, has_entries};
-use crate::store::{ForeignLog, Store, write_record};
+use crate::store::{ForeignLog, Store, inspect_owner, write_record};
 
 const MEMBERS_RECORD: &str = "members";
 /// The number of nodes that are asked for the members at a time.
@@ -31,8 +32,18 @@ pub struct NodeLogs {
 
 impl NodeLogs {
     pub fn open(config: &ClusterConfig, node_id: NodeId, data_directory: &Path) -> Result<Self> {
-        let (path, legacy_path) = config.get_log_paths(&std::path::absolute(data_directory)?);
+        let path = std::path::absolute(data_directory.join(LOG_FILE_NAME))?;
+        let legacy_path =
+            (config.legacy.as_ref()).map(|_| path.with_file_name(LEGACY_LOG_FILE_NAME));
         let owner = |kind| format!("{kind} {node_id} of cluster {}", config.cluster_id);
+        // The current log keeps the name, because backup jobs copy it.
+        if let Some(legacy_path) = &legacy_path
+            && !legacy_path.try_exists()?
+            && path.try_exists()?
+            && inspect_owner(&path)? == owner("node")
+        {
+            rename_file_durably(&path, legacy_path)?;
+        }
         let store = Store::open(&path, &owner("member"))?;
         let legacy_log = legacy_path.map(|path| LegacyLog::load(&path, &owner("node"), &store));
         Ok(Self {

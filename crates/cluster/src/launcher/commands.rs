@@ -9,7 +9,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
 
-use super::{LOG_FILE_NAME, LaunchOptions};
+use super::{LaunchOptions, OUTPUT_FILE_NAME};
 use crate::config::{ClusterConfig, Role};
 use crate::scheduler::can_lose_every_worker;
 
@@ -57,7 +57,7 @@ impl CommandFactory {
             .arg(&directory)
             .stdin(OwnedFd::from(listener))
             .stdout(Stdio::null())
-            .stderr(File::create(directory.join(LOG_FILE_NAME))?)
+            .stderr(File::create(directory.join(OUTPUT_FILE_NAME))?)
             // Ctrl-C reaches only the launcher, which decides when the nodes stop.
             .process_group(0);
         let [worker_count, coordinator_count] =

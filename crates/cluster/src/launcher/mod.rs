@@ -17,13 +17,13 @@ pub use self::processes::bind_to_parent;
 use crate::api::ClusterStatus;
 use crate::atomic_file::write_file_atomically;
 use crate::client::{self, Client};
-use crate::config::{ClusterConfig, NodeConfig, Role};
+use crate::config::{ClusterConfig, LEGACY_LOG_FILE_NAME, LOG_FILE_NAME, NodeConfig, Role};
 use crate::node::{bind_listener, raise_file_limit};
 
 pub const DEFAULT_COORDINATOR_COUNT: usize = 3;
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
-const LOG_FILE_NAME: &str = "node.log";
+const OUTPUT_FILE_NAME: &str = "node.log";
 
 #[derive(Clone, Debug, Default)]
 pub struct LaunchOptions {
@@ -109,8 +109,9 @@ impl LocalCluster {
         let ids = Vec::from_iter(config.iter_nodes().map(|(id, _)| id as usize));
         let directories = Vec::from_iter(ids.iter().map(|&id| factory.get_directory(id)));
         let has_log = |directory: &PathBuf| {
-            let (path, legacy_path) = config.get_log_paths(directory);
-            path.exists() || legacy_path.is_some_and(|path| path.exists())
+            [LOG_FILE_NAME, LEGACY_LOG_FILE_NAME]
+                .iter()
+                .any(|name| directory.join(name).exists())
         };
         ensure!(
             config.get_bootstrap_path().exists() || directories.iter().any(has_log),
@@ -148,7 +149,7 @@ impl LocalCluster {
         let (mut ready_count, mut member_count) = (0, self.nodes.len());
         while started_at.elapsed() < START_TIMEOUT {
             if let Some(node) = self.list_exited_nodes().first() {
-                let log = std::fs::read_to_string(node.data_dir.join(LOG_FILE_NAME))?;
+                let log = std::fs::read_to_string(node.data_dir.join(OUTPUT_FILE_NAME))?;
                 let last_line = log.lines().last().unwrap_or_default();
                 bail!("the {} at {} exited: {last_line}", node.role, node.address);
             }

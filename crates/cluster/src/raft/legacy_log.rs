@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use openraft::LogIdOptionExt;
@@ -26,8 +25,6 @@ const LAST_HANDLE_COUNT: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 struct Description {
-    /// It changes if the operator goes back to the earlier release.
-    modified_at: SystemTime,
     summary: LegacySummary,
     /// Of all runs, by id.
     handles: Vec<RunHandle>,
@@ -51,9 +48,7 @@ impl LegacyLog {
         if !path.try_exists()? {
             return Ok(None);
         }
-        let modified_at = path.metadata()?.modified()?;
-        let recorded: Option<Description> = store.read_record(DESCRIPTION_RECORD)?;
-        let description = match recorded.filter(|it| it.modified_at == modified_at) {
+        let description = match store.read_record(DESCRIPTION_RECORD)? {
             Some(description) => description,
             None => {
                 let copy = copy_log(path)?;
@@ -63,7 +58,7 @@ impl LegacyLog {
                     copy.owner
                 );
                 ensure!(copy.owner == owner, ForeignLog(message));
-                let description = describe_log(&copy, modified_at)?;
+                let description = describe_log(&copy)?;
                 store.write(Durability::Immediate, |transaction| {
                     write_record(transaction, DESCRIPTION_RECORD, &description)
                 })?;
@@ -73,7 +68,7 @@ impl LegacyLog {
         let mut pending_imports = Vec::new();
         for entry in path.with_file_name(".").read_dir()? {
             let name = entry?.file_name().to_string_lossy().into_owned();
-            let create_path = |suffix| path.with_extension(format!("outdated-{suffix}.redb"));
+            let create_path = |suffix| path.with_file_name(format!("log.outdated-{suffix}.redb"));
             pending_imports.extend(name.strip_prefix(IMPORT_MARKER_PREFIX).map(create_path));
         }
         Ok(Some(Self {
@@ -132,7 +127,7 @@ pub fn list_missing_runs(
     Ok(missing)
 }
 
-fn describe_log(copy: &LogCopy, modified_at: SystemTime) -> Result<Description> {
+fn describe_log(copy: &LogCopy) -> Result<Description> {
     let ids = BTreeSet::from_iter([copy.list_ended_ids()?, copy.list_unfinished_ids()].concat());
     let handles = ids
         .into_iter()
@@ -156,7 +151,6 @@ fn describe_log(copy: &LogCopy, modified_at: SystemTime) -> Result<Description> 
     // Log formats 1 and 2 have no such record.
     let committed_length = store.read_record("committed_length")?.unwrap_or(0);
     Ok(Description {
-        modified_at,
         summary: LegacySummary {
             log: LogSummary {
                 history,

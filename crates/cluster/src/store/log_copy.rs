@@ -3,18 +3,16 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, BufReader, Read};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use redb::{DatabaseError, ReadOnlyDatabase};
 use tempfile::TempDir;
 
 use super::backup_file::{MAGIC, load_backup};
 use super::replay::replay_log;
 use super::{ForeignLog, LOCAL_OWNER, Store};
 use crate::RunId;
-use crate::config::{LOG_FILE_NAME, MIGRATED_LOG_FILE_NAME};
 use crate::log::{Command, LogState, Outcome, RestoreAction, RestoredRun, Run, RunHandle, UsedIds};
 
 const BACKUP_OWNER: &str = "backup";
@@ -49,19 +47,6 @@ impl LogCopy {
             aliases,
             _directory: directory,
         })
-    }
-
-    /// Returns the current log of a stopped node that was upgraded, given its outdated one. The cluster
-    /// of a running node has those runs.
-    pub fn find_later_log(path: &Path) -> Option<PathBuf> {
-        let later_path = path.with_file_name(MIGRATED_LOG_FILE_NAME);
-        let is_open = || {
-            matches!(
-                ReadOnlyDatabase::open(&later_path),
-                Err(DatabaseError::DatabaseAlreadyOpen)
-            )
-        };
-        (path.ends_with(LOG_FILE_NAME) && later_path.exists() && !is_open()).then_some(later_path)
     }
 
     pub fn get_store(&self) -> &Store {

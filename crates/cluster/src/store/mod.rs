@@ -4,6 +4,7 @@ mod backup_file;
 mod deletion;
 #[cfg(test)]
 mod durability_tests;
+mod inspection;
 mod legacy;
 mod log_copy;
 mod replay;
@@ -28,6 +29,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::backup_file::{BackupSummary, BackupWriter};
 pub use self::deletion::remove_runs;
+pub use self::inspection::inspect_owner;
 pub use self::log_copy::LogCopy;
 use self::row::{decode_postcard_row, encode_postcard_row};
 pub use self::row::{decode_row, encode_row, get_decoded_length};

@@ -8,7 +8,6 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use fleetcheck_cluster::LogCopy;
 use fleetcheck_cluster::log::{RestoreAction, RunSummary};
-use itertools::Itertools;
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
@@ -164,14 +163,8 @@ struct RestoreRow {
 
 pub fn run_restore(arguments: &RestoreArguments) -> Result<ExitStatus> {
     let mut client = arguments.client.create_client()?;
-    let paths = (arguments.paths.iter()).flat_map(|path| {
-        LogCopy::find_later_log(path)
-            .into_iter()
-            .chain([path.clone()])
-    });
-    let sources = paths
-        .unique()
-        .map(|path| LogCopy::open(&path, &std::env::temp_dir()));
+    let paths = arguments.paths.iter();
+    let sources = paths.map(|path| LogCopy::open(path, &std::env::temp_dir()));
     let sources: Vec<_> = sources.collect::<Result<_>>().map_err(mark_invalid)?;
     let reports = client.restore_runs(&sources, arguments.dry_run)?;
     let runs = Vec::from_iter(reports.into_iter().map(|(source, report)| RestoreRow {

@@ -97,6 +97,7 @@ fn a_node_with_an_outdated_cluster_file_serves_no_current_client() {
         assert_contains(&output.stderr, "the cluster file is outdated");
 
         // With an old disk too, only another node can show that.
+        fs::remove_file(sandbox.get_path("cluster/node-2/log.legacy.redb")).unwrap();
         roll_back_node(&sandbox);
         let mut cluster = TestCluster::start_members(&sandbox, &[]);
         cluster.restart_node_with_options(2, "--cluster outdated");
@@ -138,7 +139,7 @@ fn a_node_exits_once_it_learns_that_the_cluster_has_outgrown_its_file() {
     assert_contains(&output.stderr, "the cluster file of this node is outdated");
 }
 
-/// The later log appears after the migration, as when the earlier release has run again.
+/// The later log appears after the migration.
 #[test]
 fn the_status_names_an_old_log_whose_runs_were_not_migrated() {
     let (sandbox, _) = prepare_fixture(VERSION_2_FIXTURE);
@@ -156,9 +157,11 @@ fn the_status_names_an_old_log_whose_runs_were_not_migrated() {
     assert!(!read_status().contains("cluster restore"));
 
     cluster.kill_node(2);
+    let legacy_path = cluster.get_log_path(2).with_file_name("log.legacy.redb");
+    fs::remove_file(&legacy_path).unwrap();
     fs::write(cluster.get_log_path(2), later_log).unwrap();
     cluster.restart_node(2);
-    let command = format!("cluster restore {}", cluster.get_log_path(2).display());
+    let command = format!("cluster restore {}", legacy_path.display());
     wait_until(|| read_status().contains(&command));
     assert_ne!(cluster.run_command(&command, 0)["added_count"], 0);
     wait_until(|| !read_status().contains("cluster restore"));

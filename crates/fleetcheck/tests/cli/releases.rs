@@ -160,29 +160,29 @@ fn verify_upgrade(name: &str) {
         cluster.run_command("check model.m", 0)["run_id"],
         last_id + 1
     );
-    let output = cluster.run_command("cluster restore backup/log.redb cluster/node-0/log.redb", 0);
+    let output = cluster.run_command(
+        "cluster restore backup/log.redb cluster/node-0/log.legacy.redb",
+        0,
+    );
     assert_eq!(output["added_count"], 0);
-    // The current log of the running node is not read.
-    let run_count = expected.backup_handles.len() + expected.reports.len() + 2;
-    assert_eq!(output["skipped_count"], run_count);
     assert_eq!(
-        fs::read(sandbox.get_path("cluster/node-0/log.redb")).unwrap(),
+        fs::read(sandbox.get_path("cluster/node-0/log.legacy.redb")).unwrap(),
         old_log
     );
 }
 
 #[test]
-fn the_outdated_log_of_an_upgraded_node_is_restored_with_its_current_one() {
+fn a_copy_of_log_redb_is_still_a_current_backup_after_an_upgrade() {
     let (sandbox, _) = unpack_fixture("9e36f78-all");
     move_to_own_host(&sandbox);
     let cluster = TestCluster::start_members(&sandbox, &[0, 2, 3]);
     let later_run = cluster.run_command("check model.m", 0);
-    let leader = cluster.get_status().leader.node_id as usize;
-    let old_log = cluster.nodes[leader].data_dir.join("log.redb");
+    let log_path = cluster.get_log_path(cluster.get_status().leader.node_id as usize);
     drop(cluster);
     let new_sandbox = Sandbox::new("");
+    fs::copy(log_path, new_sandbox.get_path("copy.redb")).unwrap();
     let cluster = TestCluster::start(&new_sandbox, 1);
-    cluster.run_command(&format!("cluster restore {}", old_log.display()), 0);
+    cluster.run_command("cluster restore copy.redb", 0);
     let report = format!("report {}", later_run["handle"].as_str().unwrap());
     assert_eq!(cluster.run_command(&report, 0), later_run);
 }

@@ -47,6 +47,10 @@ A stricter rule was proposed, in which only silent members count as failed. It l
 entry, as in a restart loop on a full disk, block the recovery for ever. So a late member counts as failed too. The first draft also let the grace
 run on from the poll. A paused candidate could then have outwaited a commit, so it now runs on only during the second round.
 
+Two faults of links could keep a recovery from ever starting, and an independent, model-run test found both. A member with the longest log counted an empty
+member among those that it reached, so all deferred to it although it could not win. It now reports itself as isolated unless its answers could be a quorum. And a leader that could
+not admit a member handed over to one that needed the grace period, and was elected again before that had passed. After a second handover within a minute, it now abstains for the grace period.
+
 The shortcut "all members have answered" is gone. It resumed from one lagging log among wiped nodes, and reused ids without a word.
 
 ## Members
@@ -125,12 +129,12 @@ The timeouts dominate, so the two extra round trips do not show. 600 members wer
 
 ## Size
 
-Without its simulation, `raft/` went from 7,190 lines to about 5,430. The goal was the 4,060 of e242e8c, and it was missed. Without unit tests the
-three figures are 6,300, 4,880 and 3,650. The deleted mechanisms were replaced or outweighed by these, which e242e8c lacks:
+Without its simulation, `raft/` went from 7,190 lines to about 5,640. The goal was the 4,060 of e242e8c, and it was missed. Without unit tests the
+three figures are 6,300, 5,020 and 3,650. The deleted mechanisms were replaced or outweighed by these, which e242e8c lacks:
 
 | Lines | What | Why it stays |
 |---|---|---|
-| 340 | The migration | Old clusters must open. |
+| 420 | The migration | Old clusters must open. |
 | 330 | Recovery by votes, beyond the old poll | The fix above |
 | 270 | Unique terms and the detection of forks | Without them, a rolled-back majority overwrites saved results. |
 | 210 | Handovers of a leader that workers or clients cannot reach | Each has a fault test. |

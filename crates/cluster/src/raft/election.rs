@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::election_timer::ElectionTimer;
 use super::messages::{PollResponse, Reply, Request};
@@ -28,7 +28,11 @@ pub async fn run_elections(replica: &Replica) -> anyhow::Error {
             () = replica.campaign_requested.notified() => {}
             () = timer.wait_for_turn() => {}
         }
-        if replica.create_poll_response().leader.is_none() && !replica.is_disk_stalled() {
+        let is_abstaining = replica.leadership.get_contact().abstains_until > Some(Instant::now());
+        if replica.create_poll_response().leader.is_none()
+            && !is_abstaining
+            && !replica.is_disk_stalled()
+        {
             // Otherwise hundreds of empty workers would poll each other until the first client arrives.
             let leader = match replica.has_log() || replica.get_own_node().role == Role::Coordinator
             {

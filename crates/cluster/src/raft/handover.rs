@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::member_status::list_members;
+use super::quorum::RECOVERY_GRACE;
 use super::reachability::Reachability;
 use super::replica::Replica;
 use super::term::Vote;
@@ -25,6 +26,8 @@ const CANDIDATE_COUNT: usize = 5;
 /// A node that has asked for the leadership on behalf of a client gives it up neither to a coordinator
 /// nor for another client within this time. Otherwise it would move back and forth, and slow the runs.
 const CLIENT_BACKOFF: Duration = Duration::from_secs(300);
+/// A node that must hand over again within this time has been elected in place of its successor.
+const REPEATED_HANDOVER_WINDOW: Duration = Duration::from_secs(60);
 /// In the order of preference.
 const ROLES: [Role; 2] = [Role::Coordinator, Role::Worker];
 
@@ -79,7 +82,7 @@ async fn list_connected_nodes(
 
 /// Hands over to a voter that the workers or a client can reach, if they cannot reach this node.
 pub async fn hand_over_if_partitioned(replica: &Replica) -> anyhow::Error {
-    let mut leader = replica.watch_leader();
+    let (mut leader, mut handed_over_at) = (replica.watch_leader(), None);
     loop {
         _ = leader.wait_for(|leader| replica.is_self(leader)).await;
         let (term, previous_count) = (replica.get_term(), count_usable_workers(replica));
@@ -99,6 +102,12 @@ pub async fn hand_over_if_partitioned(replica: &Replica) -> anyhow::Error {
                 successor,
                 "handing over, because {cause} cannot reach this node"
             );
+            let previous = handed_over_at.replace(Instant::now());
+            if previous.is_some_and(|time| time.elapsed() < REPEATED_HANDOVER_WINDOW) {
+                // The successor may need members that this node cannot admit, and so the grace period.
+                let margin = 2 * SESSION_CHECK_FACTOR * replica.timing.get_failure_timeout();
+                replica.leadership.abstain(RECOVERY_GRACE + margin);
+            }
             _ = replica.raft.trigger().transfer_leader(successor).await;
         }
     }

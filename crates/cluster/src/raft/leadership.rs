@@ -21,6 +21,8 @@ pub struct Contact {
     pub postponed_at: Option<Instant>,
     /// The time of the last poll of a candidate that this node would vote for.
     pub polled_at: Option<Instant>,
+    /// This node does not campaign before then.
+    pub abstains_until: Option<Instant>,
     /// This node's last poll reached too few nodes for a recovery.
     pub is_isolated: bool,
     /// The time of this node's last vote, until a leader is heard.
@@ -44,6 +46,7 @@ impl Leadership {
                 term: None,
                 postponed_at: None,
                 polled_at: None,
+                abstains_until: None,
                 is_isolated: false,
                 voted_at: None,
             }),
@@ -73,6 +76,10 @@ impl Leadership {
 
     pub fn postpone_candidacy(&self) {
         self.contact.lock().postponed_at = Some(Instant::now());
+    }
+
+    pub fn abstain(&self, duration: Duration) {
+        self.contact.lock().abstains_until = Some(Instant::now() + duration);
     }
 
     pub fn record_poll(&self) {

@@ -319,3 +319,22 @@ fn clients_that_cannot_reach_the_leader_cause_one_handover() {
         world.assert_stable_term();
     }
 }
+
+/// Node 0 can never admit node 2, and its successor can win only by a recovery with node 2.
+#[test]
+fn a_leader_whose_handover_has_failed_lets_the_others_recover() {
+    let mut world = World::with_nodes(3);
+    (1..3).for_each(|node| world.config.nodes[node].role = Role::Worker);
+    world.wait_for_recovery();
+    let get_address = |node: usize| world.config.nodes[node].address.clone();
+    let blocked_addresses = [(0, get_address(2)), (1, get_address(0))];
+    world.observations.borrow_mut().blocked_addresses = blocked_addresses.into();
+    world.crash_node(1);
+    world.crash_node(2);
+    world.advance_time(Duration::from_secs(1));
+    world.restart_all_nodes();
+    world.advance_time(Duration::from_secs(1));
+    world.wait_until(|world| world.get_member(0).is_leader());
+    world.wait_until(|world| world.get_member(2).replica.is_confirmed());
+    world.wait_for_new_runs();
+}

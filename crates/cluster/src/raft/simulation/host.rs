@@ -30,11 +30,15 @@ pub struct SimulatedNetwork {
     link_bytes_per_second: Option<usize>,
     /// Connections to these addresses stall at the first write that exceeds [`MTU_BYTES`].
     low_mtu_addresses: Vec<String>,
+    blocked_address: Option<String>,
 }
 
 impl Connector for SimulatedNetwork {
     fn connect_to_log<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(async move {
+            if self.blocked_address.as_deref() == Some(address) {
+                return Err(io::ErrorKind::ConnectionRefused.into());
+            }
             let stream = TcpStream::connect(address).await?;
             Ok(match self.link_bytes_per_second {
                 Some(bytes_per_second) => limit_send_rate(stream, bytes_per_second),
@@ -116,6 +120,8 @@ pub struct Observations {
     pub link_bytes_per_second: Option<usize>,
     /// The addresses to which each node can send only small messages.
     pub low_mtu_addresses: BTreeMap<NodeId, Vec<String>>,
+    /// The address to which each node cannot connect, although it accepts connections from there.
+    pub blocked_addresses: BTreeMap<NodeId, String>,
     /// The model text of the next submission.
     pub next_model: String,
     /// The client beside the leader runs it once.
@@ -146,6 +152,7 @@ pub async fn run_host(
         }
     });
     let network = Arc::new(SimulatedNetwork {
+        blocked_address: observations.borrow().blocked_addresses.get(&node).cloned(),
         link_bytes_per_second: observations.borrow().link_bytes_per_second,
         low_mtu_addresses: (observations.borrow().low_mtu_addresses.get(&node).cloned())
             .unwrap_or_default(),

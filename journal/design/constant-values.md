@@ -26,6 +26,7 @@ And names that differ only in digits are no misspellings.
 
 An override is effective if the formulas of the configuration can call a definition that it replaces. That is a reachability test on the resolved tree, after all overrides, so it also
 notices `--const B=2` beside `--const A=1` where only `A` used `B`. `ASSUME N \in Nat` alone is no use. In Murphi the same test runs over the uses of global names.
+The test skips the `ALIAS`, messages, and an argument or `LET` definition whose name is never reached; at first those counted, and a sweep passed with identical runs.
 A constant that is read but cannot change the result, as in `FALSE /\ N > 0`, still counts as used.
 
 These are doubts and not errors of loading, for two reasons. A script may pass one list of constants to several configurations. And `replay` must accept a schedule after the fix has removed the use of its constant.

@@ -1,6 +1,6 @@
 //! Transformations and analyses of resolved expressions.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use crate::limits::grow_stack;
@@ -28,6 +28,46 @@ pub(crate) fn list_callees<'a>(
             pending.push(&definitions[callee].body);
         }
         node.visit_children(|child| pending.push(child));
+    }
+    callees
+}
+
+/// As [`list_callees`], but without messages, and without the arguments and `LET` definitions that nothing uses.
+pub(crate) fn list_effective_callees<'a>(
+    definitions: &'a [Definition],
+    roots: impl IntoIterator<Item = &'a Expr>,
+) -> HashSet<DefinitionId> {
+    let (mut pending, mut callees) = (Vec::from_iter(roots), HashSet::new());
+    // The expressions of each local wait for its first use.
+    let (mut deferred, mut used_locals) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
+    while let Some(node) = pending.pop() {
+        let mut bindings = Vec::new();
+        match &node.kind {
+            ExprKind::Builtin(Builtin::Assert, operands) => pending.push(&operands[0]),
+            ExprKind::Builtin(Builtin::Print, operands) => pending.push(&operands[1]),
+            ExprKind::Call(id, arguments) => {
+                let callee = &definitions[*id];
+                pending.extend(callees.insert(*id).then_some(&callee.body));
+                bindings.extend(callee.parameters.iter().zip(arguments));
+            }
+            ExprKind::Let(locals, body) => {
+                pending.push(body);
+                bindings.extend(locals.iter().map(|(local, it)| (local, &it.body)));
+            }
+            kind => {
+                if let ExprKind::Local(local, _) = kind {
+                    used_locals.insert(local);
+                    pending.extend(deferred.remove(local).into_iter().flatten());
+                }
+                node.visit_children(|child| pending.push(child));
+            }
+        }
+        for (local, expression) in bindings {
+            match used_locals.contains(local) {
+                true => pending.push(expression),
+                false => deferred.entry(local).or_default().push(expression),
+            }
+        }
     }
     callees
 }

@@ -348,3 +348,28 @@ fn the_printed_hashes_cover_every_module_and_override() {
     let edited = get_hashes("");
     assert!(original[0] != edited[0] && original[1] != edited[1]);
 }
+
+#[test]
+fn a_constant_has_no_effect_through_a_message_or_an_unused_expression() {
+    for (condition, expected_exit_code) in [
+        ("TRUE", 2),
+        ("Assert(TRUE, N)", 2),
+        ("PrintT(N)", 2),
+        ("LET unused == N IN TRUE", 2),
+        ("First(1, N) = 1", 2),
+        ("LET unused == N IN First(1, unused) = 1", 2),
+        ("Assert(N > 0, 0)", 0),
+        ("Print(0, N) > 0", 0),
+        ("LET Used(a) == a + N IN Used(0) > 0", 0),
+        ("First(1, 2) <= First(N, 1)", 0),
+        ("First(N, 1) >= First(1, 2)", 0),
+        ("Apply(LAMBDA a : a + N) > 0", 0),
+    ] {
+        let body = format!(
+            "CONSTANT N VARIABLE x First(a, b) == a Apply(Op(_)) == Op(0) Shown == [n |-> N]
+            Init == x = 0 Next == UNCHANGED x Holds == {condition}"
+        );
+        let sandbox = create_sandbox(&body, &format!("{BEHAVIOR} CONSTANT N = 1 ALIAS Shown"));
+        sandbox.run_command("check Main.tla --const N=2", expected_exit_code);
+    }
+}

@@ -26,7 +26,7 @@ use self::scope::{Binding, Captures, Scope, Target};
 use crate::config::Config;
 use crate::limits::EXPANSION_LIMIT;
 use crate::modules::ModuleSet;
-use crate::rewrite::list_callees;
+use crate::rewrite::{list_callees, list_effective_callees};
 use crate::syntax::ast::{Name, Parameter};
 use crate::{
     Builtin, Definition, DefinitionId, Diagnostic, Expr, ExprKind, Level, LocalId, Result, Span,
@@ -114,20 +114,17 @@ pub(crate) fn resolve_modules(
     }
     let mut assumptions = root.assumptions.clone();
     let definitions = &resolver.specification.definitions;
-    let checked_ids = list_callees(definitions, formulas.values());
-    let used_ids =
-        &checked_ids | &list_callees(definitions, assumptions.iter().map(|it| &it.formula));
-    // Assumptions are what is checked only in a module without variables.
-    let has_variables = !resolver.specification.variables.is_empty();
-    effects::check_overrides(
-        resolver,
-        &overrides,
-        if has_variables {
-            &checked_ids
-        } else {
-            &used_ids
-        },
-    );
+    let assumed = assumptions.iter().map(|it| &it.formula);
+    let used_ids = list_callees(definitions, formulas.values().chain(assumed));
+    let checked = (config.list_formula_names())
+        .filter(|name| config.alias.as_ref().is_none_or(|it| it.span != name.span))
+        .map(|name| &formulas[&name.text]);
+    // Assumptions are what is checked only in a module without variables, whose messages are its output.
+    let checked_ids = match resolver.specification.variables.is_empty() {
+        true => used_ids.clone(),
+        false => list_effective_callees(definitions, checked),
+    };
+    effects::check_overrides(resolver, &overrides, &checked_ids);
     effects::check_java_operators(resolver, java_operators, &overrides, &used_ids);
     // The order decides the ids of the copies, which must be the same in every process.
     let sorted_formulas = formulas.iter_mut().sorted_by_key(|(name, _)| *name);

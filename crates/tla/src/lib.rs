@@ -29,6 +29,7 @@ mod spelling;
 mod symbol;
 mod syntax;
 mod temporal;
+mod temporal_guards;
 mod tree;
 mod value;
 mod view;

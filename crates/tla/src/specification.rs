@@ -135,7 +135,7 @@ impl Temporal {
 
     /// Whether the formula is a Boolean combination of `[]<>F` and `<>[]F`, so that no finite prefix
     /// of a behaviour affects its value.
-    fn is_fairness_condition(&self) -> bool {
+    pub(crate) fn is_fairness_condition(&self) -> bool {
         match self {
             Self::State(_) | Self::Action(_) => false,
             Self::And(operands) | Self::Or(operands) => {

@@ -6,6 +6,7 @@ use crate::levels::assign_level;
 use crate::limits::{EXPANSION_LIMIT, NESTING_LIMIT, grow_stack};
 use crate::rewrite::{push_let_inward, substitute_locals};
 use crate::search_values::{LEVEL_VARIABLE, add_level_increment};
+use crate::temporal_guards::guard_operands;
 use crate::{
     Behavior, Binder, Builtin, Diagnostic, Expr, ExprKind, Fairness, Interpreter, Level, Pattern,
     Result, Span, Specification, Temporal, Value,
@@ -303,7 +304,8 @@ impl<'a> Decomposer<'a> {
             }
         }
         let operands = operands.into_iter().map(|it| self.convert_formula(it));
-        let operands: Vec<_> = operands.try_collect()?;
+        let mut operands: Vec<_> = operands.try_collect()?;
+        guard_operands(builtin, &mut operands, &self.specification.definitions);
         let get = |index: usize| operands[index].clone();
         let imply = |premise: Temporal, conclusion| Or(vec![Not(premise.into()), conclusion]);
         Ok(match builtin {

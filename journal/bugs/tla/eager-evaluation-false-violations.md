@@ -6,8 +6,24 @@
   2. Every predicate of a temporal formula ran in every state. A junction is now reduced to an operand that decides it without reading a variable; the interpreter tests that by evaluating without a state.
   3. `DOMAIN` needed all values of a function that an application selects. Both evaluators now fall back to its bounds. `DOMAIN` of a bare constructor still fails, as in TLC.
   4. The interpreter did not select an item through a prime, and the compiled code did.
-- **Result:** No internal error is left, and 28 violations. One has `DOMAIN` inside an applied tuple. The others have an undefined predicate behind a temporal premise that never holds.
-  TLC skips it by the order in which it tests the nodes of its tableau: with the state premise `x = 5` instead, it reports the error.
+  5. TLC evaluates the predicates of a tableau node in order, and stops at a false one. 89 properties with a partial predicate showed the order: shallower predicates first, then from left to right.
+     So `[]P ~> Q` and `<>P ~> Q` pass, but `P ~> Q` fails, against the guess that an engineer's `(x # Nil) ~> x.done` was affected. `temporal_guards.rs` conjoins the earlier predicate
+     to the later ones, which keeps the value of the formula. The outcomes now agree on 88; the other is `x.done ~> TRUE`, of cause 2.
+- **Result:** No internal error is left, and one evaluation error, for `DOMAIN` inside an applied tuple. TLC evaluates all of an applied expression lazily, which would need a second mode in both evaluators.
 - **Rejected:** Reporting an error in a temporal predicate only if the verdict depends on it, and never evaluating the items for `DOMAIN`. Both turn errors that TLC reports into exit code 0. The remaining alarms name an expression that has no value.
-- **Other direction:** 62 tests for which TLC exits with an evaluation error or a refusal are verified. By their descriptions, most belong to the differences of `docs/tla.md`, such as tautologies and `[A]_v` on a stuttering step.
+- **Other direction:** 67 tests for which TLC is recorded to fail are verified. Each was run again with both. The semantics justify all, and `docs/tla.md` lists each kind.
+
+  | Tests | TLC fails on |
+  |---|---|
+  | 18 | A tautology |
+  | 9 | An unused operand of `[A]_v`, on a step that keeps `v` |
+  | 9 | A variable behind an operator |
+  | 8 | A variable that the action of `WF`, `SF` or `ENABLED <<A>>_v` leaves unassigned |
+  | 5 | An action in another nesting than `[]<>` or `<>[]`, or under a label |
+  | 4 | An unused item of a record |
+  | 4 | An operand of a temporal formula that a constant or an `IF` makes unused, or the subscript of a false action |
+  | 2 | `UNION` with an infinite member |
+  | 6 | Its own limits: the parser, the stack, an unused large integer, an operator argument |
+  | 2 | Nothing, with the community modules on its class path |
+
 - **Test:** The last groups of `actions.txt`, `values.txt` and `temporal.txt` in `tla-conformance`, and new productions of the differential generator. A planted bug in the compiled `DOMAIN` failed on 10 seeds of the long differential test, and on none of the quick one.

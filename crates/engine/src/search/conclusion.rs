@@ -123,6 +123,9 @@ impl Conclusion {
             rule_counts,
             covers_hit,
             remarks: ledger.statistics.remarks.iter().cloned().collect(),
+            unconfirmed_remarks: Vec::from_iter(
+                &ledger.statistics.learned_remarks - &ledger.statistics.remarks,
+            ),
             reached_depth_bound: last_level.is_some() && last_level == problem.max_depth,
             needs_concrete_states: problem.check_liveness
                 && is_safe

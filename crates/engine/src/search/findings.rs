@@ -28,6 +28,7 @@ impl Findings {
             rule_weights: vec![Weight::default(); description.rules.len()],
             covers: vec![0; description.covers.len()],
             remarks: BTreeSet::new(),
+            learned_remarks: BTreeSet::new(),
         };
         Self {
             statistics,
@@ -101,6 +102,8 @@ pub struct Statistics {
     pub covers: Vec<u8>,
     /// See [`Expander::take_remarks`](fleetcheck_model::Expander::take_remarks).
     pub remarks: BTreeSet<String>,
+    /// Those of a learner in a search with a `max_depth`.
+    pub learned_remarks: BTreeSet<String>,
 }
 
 impl Statistics {
@@ -109,6 +112,7 @@ impl Statistics {
         combine_elements(weights, &other.rule_weights, |a, b| *a += b);
         combine_elements(&mut self.covers, &other.covers, |a, b| *a |= b);
         self.remarks.extend(other.remarks.iter().cloned());
+        (self.learned_remarks).extend(other.learned_remarks.iter().cloned());
     }
 
     pub fn sum_rule_weights(&self) -> Weight {

@@ -531,12 +531,30 @@ fn only_the_mistakes_in_reachable_states_are_doubts() {
     sandbox.run_command("check Main.tla --allow missing-key,unchanged-conflict", 0);
 }
 
-/// Known issue: TLC happens to evaluate the conclusion only behind the premise.
+/// The first mistake is in a constant that only a step from level 3 uses, and the second in a state of level 6.
 #[test]
-#[should_panic(expected = "is not in the function's domain")]
-fn known_issue_a_conclusion_needs_no_value_if_its_temporal_premise_never_holds() {
-    let body = "VARIABLE n\nInit == n = 0\nNext == n' = n\nTest == [](n = 1) ~> (<<>>[n] = 0)";
-    create_sandbox(body, "INIT Init NEXT Next PROPERTY Test").run_command("check Main.tla", 0);
+fn only_the_mistakes_within_the_depth_bound_are_doubts() {
+    let body = r"VARIABLES n, other
+Init == n = 0 /\ other = 0
+Misspelled == [<<1>> EXCEPT ![2] = 0][1]
+Next == n < 9 /\ n' = n + (IF n = 3 THEN Misspelled ELSE 1) /\ other' \in 0..1
+Holds == [[i \in {1} |-> TRUE] EXCEPT ![IF n = 6 THEN 2 ELSE 1] = TRUE][1]
+Shown == n";
+    for (view, options) in [
+        ("", "--space flat"),
+        ("", "--space sets"),
+        ("VIEW Shown", ""),
+    ] {
+        let config = format!("INIT Init NEXT Next INVARIANT Holds CHECK_DEADLOCK FALSE {view}");
+        let sandbox = create_sandbox(body, &config);
+        for (depth, doubt_count) in [(3, 0), (4, 1), (5, 1), (6, 2), (20, 2)] {
+            let command = format!("check Main.tla --json --max-depth {depth} {options}");
+            let exit_code = if doubt_count == 0 { 0 } else { 3 };
+            let result = sandbox.run_command(&command, exit_code).parse_json();
+            let doubts = result["doubts"].as_array();
+            assert_eq!(doubts.map_or(0, Vec::len), doubt_count, "{command}");
+        }
+    }
 }
 
 #[test]

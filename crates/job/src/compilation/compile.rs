@@ -42,7 +42,7 @@ pub fn compile_model(
 ) -> Result<Compiled, JobError> {
     let thread_count = (spec.options.thread_count).unwrap_or_else(get_default_thread_count);
     let is_for_sets = throttle.is_some()
-        || spec.options.tuning.space == Some(Space::Sets) && spec.options.simulation.is_none();
+        || spec.get_forced_space() == Some(Space::Sets) && spec.options.simulation.is_none();
     let mut request = LowerRequest {
         witness: settings.witness,
         checks_liveness: settings.checks_liveness(),

@@ -37,7 +37,7 @@ impl Job {
     pub(crate) fn create_set_model_factory(&self) -> Option<SetModelFactory> {
         let adjustments = &self.spec.adjustments;
         let is_usable = self.compiled.set_layout != SetLayout::None
-            && self.spec.options.tuning.space.is_none()
+            && self.spec.get_forced_space().is_none()
             && self.violating_prefix.is_none();
         let job = is_usable.then(|| self.clone())?;
         Some(SetModelFactory {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use fleetcheck_engine::{DeadlockMode, SearchOrder, Tuning};
+use fleetcheck_engine::{DeadlockMode, SearchOrder, Space, Tuning};
 use fleetcheck_frontend::{DoubtName, Environment, JavaOperator, SourceFile};
 use fleetcheck_simulation::WalkOptions;
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,9 @@ pub struct RunSpec {
 pub struct Adjustments {
     /// Symmetry reduction met a failure that it cannot decide, so it is off.
     pub is_symmetry_undecided: bool,
+    /// A search on sets has met a doubt that may lie beyond `max_depth`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_flat_space: bool,
     /// The front end's description of a layout that holds the values which overflowed.
     pub layout_hint: Option<String>,
     /// The same for the layout of a search on sets.
@@ -168,6 +171,11 @@ impl RunSpec {
             adjustments,
             ..self.clone()
         }
+    }
+
+    pub(crate) fn get_forced_space(&self) -> Option<Space> {
+        let flat = self.adjustments.needs_flat_space.then_some(Space::Flat);
+        flat.or(self.options.tuning.space)
     }
 
     /// Returns the specification that takes random walks through the same model. Walks visit concrete

@@ -17,7 +17,8 @@ pub struct Member {
 }
 
 pub struct Cluster {
-    problem: Problem,
+    /// That of the members which are created from now on.
+    pub problem: Problem,
     pub members: Vec<Member>,
     pub committed: Vec<LedgerEntry>,
     /// The phase of each round since the epoch began.

@@ -3,9 +3,6 @@
 //! A decision tree answers most steps without the evaluator. But each of its paths was evaluated once, and a
 //! speculation that meets a new mistake records no path. So every mistake is met on a reachable state.
 
-use std::collections::HashSet;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use fleetcheck_frontend::{Doubt, DoubtName};
@@ -23,42 +20,38 @@ pub(super) enum Mistake {
     ChangedVariable(Span, usize),
 }
 
-#[derive(Default)]
-struct SharedMistakes {
-    sources: Vec<SourceFile>,
-    variables: Vec<String>,
-    mistakes: Mutex<HashSet<Mistake>>,
-    count: AtomicUsize,
-}
-
-/// The mistakes that all copies of an evaluator have met.
 #[derive(Clone, Default)]
 pub struct MistakeLog {
-    shared: Arc<SharedMistakes>,
-    /// A subset of the shared ones, which needs no lock.
-    known: FxHashSet<Mistake>,
+    sources: Arc<[SourceFile]>,
+    variables: Arc<[String]>,
+    /// Those that this copy of the evaluator has met.
+    own: FxHashSet<Mistake>,
     /// Their number at the last [`Self::take_remarks`].
     reported_count: usize,
+    /// Those of all copies since [`Self::unshare_mistakes`].
+    shared: Arc<Mutex<FxHashSet<Mistake>>>,
 }
 
 impl MistakeLog {
     pub fn new(specification: &Specification) -> Self {
-        let shared = SharedMistakes {
-            sources: specification.sources.clone(),
-            variables: specification.variables.clone(),
-            ..SharedMistakes::default()
-        };
         Self {
-            shared: shared.into(),
+            sources: specification.sources[..].into(),
+            variables: specification.variables[..].into(),
             ..Self::default()
         }
     }
 
-    fn lock_mistakes(&self) -> MutexGuard<'_, HashSet<Mistake>> {
-        self.shared
-            .mistakes
-            .lock()
-            .expect("no holder of the lock panics")
+    pub fn count_mistakes(&self) -> usize {
+        self.own.len()
+    }
+
+    /// Forgets the mistakes of the other copies.
+    pub fn unshare_mistakes(&mut self) {
+        self.shared = Mutex::new(self.own.clone()).into();
+    }
+
+    fn lock_shared(&self) -> MutexGuard<'_, FxHashSet<Mistake>> {
+        self.shared.lock().expect("no holder of the lock panics")
     }
 
     fn format_remark(&self, mistake: Mistake) -> Option<String> {
@@ -73,33 +66,29 @@ impl MistakeLog {
                 span,
                 format!(
                     "this UNCHANGED excludes a step from a reachable state, because the action has changed `{}`",
-                    self.shared.variables.get(variable)?
+                    self.variables.get(variable)?
                 ),
             ),
         };
-        let source = &self.shared.sources[span.file as usize];
+        let source = &self.sources[span.file as usize];
         let line = source.text[..span.start as usize].matches('\n').count() as u32 + 1;
         (!is_builtin_source(source))
             .then(|| Doubt::new(name, &source.name, line, message).encode_remark())
     }
 
-    pub fn list_remarks(&self) -> Vec<String> {
-        if self.shared.count.load(Relaxed) == 0 {
-            return Vec::new();
-        }
-        Vec::from_iter(
-            self.lock_mistakes()
-                .iter()
-                .filter_map(|&it| self.format_remark(it)),
-        )
+    fn format_remarks(&self, mistakes: &FxHashSet<Mistake>) -> Vec<String> {
+        Vec::from_iter(mistakes.iter().filter_map(|&it| self.format_remark(it)))
     }
 
-    /// As [`Self::list_remarks`], but returns nothing unless there is a new one.
+    pub fn list_shared_remarks(&self) -> Vec<String> {
+        self.format_remarks(&self.lock_shared())
+    }
+
+    /// Lists the mistakes of this copy, if one of them is new.
     pub fn take_remarks(&mut self) -> Vec<String> {
-        let count = self.shared.count.load(Relaxed);
-        match std::mem::replace(&mut self.reported_count, count) == count {
+        match std::mem::replace(&mut self.reported_count, self.own.len()) == self.own.len() {
             true => Vec::new(),
-            false => self.list_remarks(),
+            false => self.format_remarks(&self.own),
         }
     }
 }
@@ -108,18 +97,14 @@ impl Evaluator {
     /// Ends a speculation with [`Fault::Stopped`](crate::fault::Fault::Stopped) if `mistake` is new.
     #[cold]
     pub(super) fn record_mistake(&mut self, mistake: Mistake) -> Fallible<()> {
-        if self.mistakes.known.contains(&mistake) {
+        if self.mistakes.own.contains(&mistake) {
             return Ok(());
         }
-        let mut mistakes = self.mistakes.lock_mistakes();
-        if self.budget.is_some() && !mistakes.contains(&mistake) {
-            drop(mistakes);
+        if self.budget.is_some() {
             return self.abandon_speculation();
         }
-        mistakes.insert(mistake);
-        self.mistakes.shared.count.store(mistakes.len(), Relaxed);
-        drop(mistakes);
-        self.mistakes.known.insert(mistake);
+        self.mistakes.own.insert(mistake);
+        self.mistakes.lock_shared().insert(mistake);
         Ok(())
     }
 }

@@ -85,7 +85,11 @@ impl Model for TlaModel {
     }
 
     fn list_learned_remarks(&self) -> Vec<String> {
-        self.template.runner.evaluator.mistakes.list_remarks()
+        self.template
+            .runner
+            .evaluator
+            .mistakes
+            .list_shared_remarks()
     }
 
     fn count_expander_bytes(&self) -> usize {

@@ -65,6 +65,8 @@ pub struct LayoutSamples {
     /// Sampling has visited every reachable state, and each value has a code.
     pub is_exhaustive: bool,
     evaluator: Evaluator,
+    /// The same before sampling, without its store.
+    unsampled_evaluator: Evaluator,
     /// By variable.
     samples: Vec<Samples>,
     inference: Inference,
@@ -95,13 +97,16 @@ impl LayoutSamples {
     pub fn new(
         specification: &Specification,
         system: &System,
-        evaluator: Evaluator,
+        mut evaluator: Evaluator,
         initial_states: &[Value],
         witnesses: &[Value],
         sampling_steps: Option<u64>,
     ) -> Fallible<Self> {
         let mut names = specification.variables.clone();
         let segments = list_segments(system, &mut names);
+        let store = std::mem::take(evaluator.get_store());
+        let unsampled_evaluator = evaluator.clone();
+        *evaluator.get_store() = store;
         let mut sampler = Sampler::new(system, evaluator, initial_states, witnesses);
         let first_step = sampler.evaluator.step_count;
         let mut budget = sampling_steps.unwrap_or(FIRST_SAMPLING_STEPS);
@@ -154,6 +159,7 @@ impl LayoutSamples {
         Ok(Self {
             is_exhaustive: is_exhaustive && inference.is_complete,
             evaluator,
+            unsampled_evaluator,
             samples,
             inference,
             request: LayoutRequest {
@@ -218,6 +224,13 @@ impl LayoutSamples {
     pub fn create_evaluator(&self, is_open: bool) -> Evaluator {
         let mut evaluator = self.evaluator.clone();
         let store = std::mem::take(evaluator.get_store());
+        // A sample may be no state of the search. The search must find its mistakes again, which caches would prevent.
+        if evaluator.mistakes.count_mistakes() > self.unsampled_evaluator.mistakes.count_mistakes()
+        {
+            evaluator = self.unsampled_evaluator.clone();
+            evaluator.asymmetries = self.evaluator.asymmetries.clone();
+        }
+        evaluator.mistakes.unshare_mistakes();
         let layout = build_layout(&store, &self.inference, &self.request, is_open);
         evaluator.reader.replace_inputs(Inputs::new(ValueCodec {
             layout: Arc::new(layout),

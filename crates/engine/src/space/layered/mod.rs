@@ -111,18 +111,16 @@ impl LayeredSpace {
     ) -> RoundResult<Findings> {
         let entries = Vec::from_iter(self.iterate_entries(entries));
         let statistics = sets.compute_statistics(&entries, is_expanded, may_violate)?;
+        let problem = &self.compiled.problem;
+        let (remarks, learned_remarks) = (problem.model.list_learned_remarks().into_iter())
+            .partition(|_| problem.max_depth.is_none());
         Ok(Findings {
             state_weight: Weight(statistics.stabilizer_sum),
             statistics: Statistics {
                 rule_weights: statistics.rule_counts.into_iter().map(Weight).collect(),
                 covers: statistics.covers,
-                remarks: (self
-                    .compiled
-                    .problem
-                    .model
-                    .list_learned_remarks()
-                    .into_iter())
-                .collect(),
+                remarks,
+                learned_remarks,
             },
             ..Findings::default()
         })

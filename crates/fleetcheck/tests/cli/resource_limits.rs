@@ -265,8 +265,7 @@ fn an_html_report_needs_little_more_memory_than_its_trace() {
     let mut tags = BufReader::new(child.stdout.take().unwrap()).split(b'<');
     // The remaining steps do not fit the pipe, so the process is alive.
     assert!(tags.any(|tag| tag.unwrap().starts_with(b"h3>Step 1990:")));
-    let read_bytes = |label| crate::workers::read_status_bytes(child.id(), label);
-    let peak_bytes = read_bytes("VmHWM:") - read_bytes("RssFile:");
+    let peak_bytes = crate::workers::read_peak_anonymous_bytes(child.id());
     assert!(tags.any(|tag| tag.unwrap().starts_with(b"/html>")));
     drop(tags);
     assert!(child.wait().unwrap().success());

@@ -251,10 +251,19 @@ fn the_memory_limit_of_a_run_does_not_raise_that_of_a_worker() {
 }
 
 /// Returns the size with `label` in the kernel's status of a process.
-pub fn read_status_bytes(pid: u32, label: &str) -> u64 {
+fn read_status_bytes(pid: u32, label: &str) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let mut words = status.split_whitespace().skip_while(|&word| word != label);
     1024 * words.nth(1).unwrap().parse::<u64>().unwrap()
+}
+
+/// Returns the resident size of the executable and its libraries. On tmpfs, their pages count as shared memory.
+fn read_file_bytes(pid: u32) -> u64 {
+    read_status_bytes(pid, "RssFile:") + read_status_bytes(pid, "RssShmem:")
+}
+
+pub fn read_peak_anonymous_bytes(pid: u32) -> u64 {
+    read_status_bytes(pid, "VmHWM:") - read_file_bytes(pid)
 }
 
 #[test]
@@ -292,8 +301,7 @@ fn assert_step_keeps_memory_limit(expression: &str) {
             result["incomplete_reason"].as_str().unwrap(),
             "out of memory",
         );
-        let read_bytes = |label| read_status_bytes(cluster.nodes[cluster.workers[0]].pid, label);
-        let peak_bytes = read_bytes("VmHWM:") - read_bytes("RssFile:");
+        let peak_bytes = read_peak_anonymous_bytes(cluster.nodes[cluster.workers[0]].pid);
         assert!(peak_bytes < limit_mib << 20, "peak_bytes is {peak_bytes}");
     }
     assert_eq!(cluster.run_command("check model.m", 0)["states"], 4);
@@ -315,8 +323,7 @@ Next == \/ count' = count + 1 /\ key' = key /\ table' = [index \in 1..2000 |-> c
         let output = Output::from(sandbox.create_command(&check).output().unwrap());
         let is_exhausted = output.stdout.contains("out of memory");
         assert!(output.exit_code == 0 || is_exhausted, "{output:?}");
-        let read_bytes = |label| read_status_bytes(cluster.nodes[cluster.workers[0]].pid, label);
-        let peak_bytes = read_bytes("VmHWM:") - read_bytes("RssFile:");
+        let peak_bytes = read_peak_anonymous_bytes(cluster.nodes[cluster.workers[0]].pid);
         assert!(
             peak_bytes < limit_mib << 20,
             "peak_bytes is {peak_bytes}, limit_mib {limit_mib}"
@@ -340,8 +347,7 @@ fn known_issue_the_answers_of_a_leader_fit_its_memory_limit() {
     });
     cluster.run_command("status 1", 0);
     let leader = &cluster.nodes[cluster.get_status().leader.node_id as usize];
-    let read_bytes = |label| read_status_bytes(leader.pid, label);
-    let peak_bytes = read_bytes("VmHWM:") - read_bytes("RssFile:");
+    let peak_bytes = read_peak_anonymous_bytes(leader.pid);
     assert!(
         peak_bytes < 32 << 20,
         "the answer exceeds the memory limit: {peak_bytes}"
@@ -361,12 +367,12 @@ fn the_copy_of_a_constant_cannot_take_a_worker_past_its_memory_limit() {
     sandbox.write_file("Table.tla", module);
     sandbox.write_file("Table.cfg", "INIT Init NEXT Next");
     let cluster = TestCluster::start(&sandbox, 1);
-    let read_bytes = |label| read_status_bytes(cluster.nodes[cluster.workers[0]].pid, label);
-    let file_bytes = read_bytes("RssFile:");
+    let pid = cluster.nodes[cluster.workers[0]].pid;
+    let file_bytes = read_file_bytes(pid);
     cluster.wait_for_result(cluster.submit_model("Table.tla --memory-limit 96MiB"), 3);
     // This run starts only after the stopped compilation has ended.
     cluster.wait_for_result(cluster.submit_run("--memory-limit 96MiB"), 0);
-    let peak_bytes = read_bytes("VmHWM:") - file_bytes.max(read_bytes("RssFile:"));
+    let peak_bytes = read_status_bytes(pid, "VmHWM:") - file_bytes.max(read_file_bytes(pid));
     assert!(peak_bytes < 96 << 20, "peak_bytes is {peak_bytes}");
 }
 

@@ -136,6 +136,11 @@ impl<'a> ValueChecker<'a> {
         ))
     }
 
+    /// Whether a set or another structured value of the configuration contains `value`.
+    fn is_declared_element(&self, value: &Value) -> bool {
+        (self.values.values()).any(|&other| other != value && list_scalars([other]).contains(value))
+    }
+
     /// Reports a model value that has the name of a Boolean, a constant or a definition.
     fn describe_reference(&self, entry: &Override, value: &Value) -> Option<String> {
         let (Value::Model(word), name) = (value, &entry.name.text) else {
@@ -151,7 +156,7 @@ impl<'a> ValueChecker<'a> {
             })?;
             format!("<- {word}")
         };
-        (!self.is_deliberate(value)).then(|| {
+        (!self.is_deliberate(value) && !self.is_declared_element(value)).then(|| {
             format!("`{name} = {word}` declares a new model value; did you mean `{name} {advice}`?")
         })
     }

@@ -1,4 +1,4 @@
-//! Follows the tutorials. The info string of each code block says what to do with it:
+//! Runs the README's main job, and follows the tutorials. The info string of each of their code blocks says what to do with it:
 //!
 //! - `console [exit=N]`: run each `$ ` line. The lines after it, except `...`, must start lines of
 //!   its output, in that order.
@@ -11,6 +11,7 @@ use pulldown_cmark::{CodeBlockKind, Event, Parser, Tag};
 
 use crate::support::{Sandbox, assert_contains};
 
+const README: &str = include_str!("../../../../README.md");
 const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
 const TLA_TUTORIAL: &str = include_str!("../../../../docs/tutorial-tla.md");
 
@@ -78,6 +79,22 @@ fn follow_tutorial(markdown: &str) -> Sandbox {
         }
     }
     sandbox
+}
+
+#[test]
+fn the_main_job_of_the_readme_is_verified_on_a_cluster_in_both_languages() {
+    let sandbox = Sandbox::new("");
+    let models = concat!(env!("CARGO_MANIFEST_DIR"), "/../../models");
+    std::os::unix::fs::symlink(models, sandbox.get_path("models")).unwrap();
+    let commands = (README.lines()).filter_map(|line| line.strip_prefix("cargo run --release -- "));
+    let model_files = Vec::from_iter(commands.map(|arguments| {
+        let result = (sandbox.run_command(&format!("{arguments} --json"), 0)).parse_json();
+        assert_eq!(result["verdict"], "verified");
+        assert_eq!(result["saved"], true);
+        assert_eq!(result["execution"]["workers_available"], 2);
+        result["model_file"].clone()
+    }));
+    assert_eq!(model_files, ["models/outbox.m", "models/Outbox.tla"]);
 }
 
 #[test]

@@ -40,8 +40,8 @@ Sampling, learning and the planner's probes look ahead. At first all copies of a
 | **A flat thread reports only what it has met, and sets only suspect** | Chosen. |
 
 If sampling has met a mistake, the search starts from the evaluator as it was before, because a cached constant would hide that mistake. This also keeps the
-samples under a `VIEW`, which are other representatives, out of the result. A search on sets that is cut off, and has learned a mistake that no flat level has reported, restarts
-in the flat space. That costs time only for a bounded search of a specification with such a mistake. A violation lists no such doubt, because the threads stop at different states.
+samples under a `VIEW`, which are other representatives, out of the result. A search on sets with a depth bound that has learned a mistake that no flat level has reported, restarts
+in the flat space. So does one that has learned a mistake in a constraint behind a false one, which only the learner evaluates. That costs time only for a specification with such a mistake. A violation lists no such doubt, because the threads stop at different states.
 
 ## Tests
 

@@ -72,7 +72,7 @@ pub struct Summary {
     pub covers_hit: Vec<bool>,
     /// What the expanders have noticed, in ascending order.
     pub remarks: Vec<String>,
-    /// Remarks that a search on sets has learned, perhaps in a state beyond `max_depth`. None is in `remarks`.
+    /// Remarks of a search on sets that a flat one may not have, such as one beyond `max_depth`. None is in `remarks`.
     pub unconfirmed_remarks: Vec<String>,
     /// The search stopped at `max_depth` with a non-empty level.
     pub reached_depth_bound: bool,

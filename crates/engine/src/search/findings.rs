@@ -102,7 +102,7 @@ pub struct Statistics {
     pub covers: Vec<u8>,
     /// See [`Expander::take_remarks`](fleetcheck_model::Expander::take_remarks).
     pub remarks: BTreeSet<String>,
-    /// Those of a learner in a search with a `max_depth`.
+    /// Those of a learner. A flat search may lack the ones that are not in `remarks`.
     pub learned_remarks: BTreeSet<String>,
 }
 

@@ -558,6 +558,24 @@ Shown == n";
 }
 
 #[test]
+fn a_mistake_behind_a_false_constraint_is_no_doubt_in_any_space() {
+    let body = r"VARIABLE n
+Init == n = 0
+Next == n' = n + 1
+Small == n < 6
+Misspelled == [<<TRUE>> EXCEPT ![IF n = 6 THEN 2 ELSE 1] = TRUE][1]";
+    for (constraints, exit_code) in [("Small Misspelled", 0), ("Misspelled Small", 3)] {
+        let sandbox = create_sandbox(
+            body,
+            &format!("INIT Init NEXT Next CONSTRAINT {constraints}"),
+        );
+        for space in ["flat", "sets"] {
+            sandbox.run_command(&format!("check Main.tla --space {space}"), exit_code);
+        }
+    }
+}
+
+#[test]
 fn replay_gives_no_all_clear_on_a_stale_translation() {
     let body = r#"(* --algorithm Main variables n = 0; begin Add: n := n + 1; end algorithm; *)
 \* BEGIN TRANSLATION

@@ -49,13 +49,11 @@ impl Job {
         self.refuse_empty_search(&summary)?;
         let mut adjustments = self.spec.adjustments.clone();
         let Some(counterexample) = &summary.counterexample else {
-            if summary.reached_depth_bound && !summary.unconfirmed_remarks.is_empty() {
+            if !summary.unconfirmed_remarks.is_empty() {
                 adjustments.needs_flat_space = true;
-                let reason =
-                    "a doubt may lie beyond --max-depth, which a search on sets cannot tell";
+                let reason = "only a search state by state can confirm a doubt";
                 return self.request_restart(adjustments, reason);
             }
-            summary.remarks.append(&mut summary.unconfirmed_remarks);
             if self.settings.defers_liveness || summary.needs_concrete_states {
                 let result = self.create_result(summary, None);
                 adjustments.orbit_count = Some(result.states);

@@ -45,7 +45,7 @@ pub struct RunSpec {
 pub struct Adjustments {
     /// Symmetry reduction met a failure that it cannot decide, so it is off.
     pub is_symmetry_undecided: bool,
-    /// A search on sets has met a doubt that may lie beyond `max_depth`.
+    /// A search on sets has met a doubt that only a flat search can confirm.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub needs_flat_space: bool,
     /// The front end's description of a layout that holds the values which overflowed.

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use fleetcheck_frontend::{Doubt, DoubtName};
 use fleetcheck_tla::{SourceFile, Span, Specification, is_builtin_source};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Evaluator;
 use crate::fault::Fallible;
@@ -28,8 +28,10 @@ pub struct MistakeLog {
     own: FxHashSet<Mistake>,
     /// Their number at the last [`Self::take_remarks`].
     reported_count: usize,
-    /// Those of all copies since [`Self::unshare_mistakes`].
-    shared: Arc<Mutex<FxHashSet<Mistake>>>,
+    /// Those of all copies since [`Self::unshare_mistakes`], each with whether a needed evaluation has met it.
+    shared: Arc<Mutex<FxHashMap<Mistake, bool>>>,
+    /// A flat search would skip the current evaluation.
+    pub is_unneeded: bool,
 }
 
 impl MistakeLog {
@@ -47,10 +49,10 @@ impl MistakeLog {
 
     /// Forgets the mistakes of the other copies.
     pub fn unshare_mistakes(&mut self) {
-        self.shared = Mutex::new(self.own.clone()).into();
+        self.shared = Arc::new(Mutex::new(self.own.iter().map(|&it| (it, true)).collect()));
     }
 
-    fn lock_shared(&self) -> MutexGuard<'_, FxHashSet<Mistake>> {
+    fn lock_shared(&self) -> MutexGuard<'_, FxHashMap<Mistake, bool>> {
         self.shared.lock().expect("no holder of the lock panics")
     }
 
@@ -76,19 +78,17 @@ impl MistakeLog {
             .then(|| Doubt::new(name, &source.name, line, message).encode_remark())
     }
 
-    fn format_remarks(&self, mistakes: &FxHashSet<Mistake>) -> Vec<String> {
-        Vec::from_iter(mistakes.iter().filter_map(|&it| self.format_remark(it)))
-    }
-
-    pub fn list_shared_remarks(&self) -> Vec<String> {
-        self.format_remarks(&self.lock_shared())
+    pub fn list_shared_remarks(&self) -> Vec<(String, bool)> {
+        (self.lock_shared().iter())
+            .filter_map(|(&it, &is_needed)| Some((self.format_remark(it)?, is_needed)))
+            .collect()
     }
 
     /// Lists the mistakes of this copy, if one of them is new.
     pub fn take_remarks(&mut self) -> Vec<String> {
         match std::mem::replace(&mut self.reported_count, self.own.len()) == self.own.len() {
             true => Vec::new(),
-            false => self.format_remarks(&self.own),
+            false => Vec::from_iter(self.own.iter().filter_map(|&it| self.format_remark(it))),
         }
     }
 }
@@ -104,7 +104,7 @@ impl Evaluator {
             return self.abandon_speculation();
         }
         self.mistakes.own.insert(mistake);
-        self.mistakes.lock_shared().insert(mistake);
+        *self.mistakes.lock_shared().entry(mistake).or_default() |= !self.mistakes.is_unneeded;
         Ok(())
     }
 }

@@ -84,7 +84,7 @@ impl Model for TlaModel {
         )))
     }
 
-    fn list_learned_remarks(&self) -> Vec<String> {
+    fn list_learned_remarks(&self) -> Vec<(String, bool)> {
         self.template
             .runner
             .evaluator

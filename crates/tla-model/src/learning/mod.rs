@@ -150,8 +150,13 @@ impl TreeLearner {
 
     /// Runs all of `tasks`, and returns the first fault.
     fn test_predicates(&mut self, tasks: Range<usize>) -> Fallible<()> {
-        let results = tasks.map(|task| self.run_task(task));
-        results.reduce(Result::and).unwrap_or(Ok(()))
+        let mut result = Ok(());
+        for task in tasks {
+            self.runner.evaluator.mistakes.is_unneeded = result.is_err();
+            result = result.and(self.run_task(task));
+        }
+        self.runner.evaluator.mistakes.is_unneeded = false;
+        result
     }
 
     /// Makes all trees known on `state`. Returns the successors that a search would go on with.

@@ -112,15 +112,16 @@ impl LayeredSpace {
         let entries = Vec::from_iter(self.iterate_entries(entries));
         let statistics = sets.compute_statistics(&entries, is_expanded, may_violate)?;
         let problem = &self.compiled.problem;
-        let (remarks, learned_remarks) = (problem.model.list_learned_remarks().into_iter())
-            .partition(|_| problem.max_depth.is_none());
+        let learned = problem.model.list_learned_remarks();
+        let exact =
+            (learned.iter()).filter(|(_, is_exact)| *is_exact && problem.max_depth.is_none());
         Ok(Findings {
             state_weight: Weight(statistics.stabilizer_sum),
             statistics: Statistics {
                 rule_weights: statistics.rule_counts.into_iter().map(Weight).collect(),
                 covers: statistics.covers,
-                remarks,
-                learned_remarks,
+                remarks: exact.map(|(remark, _)| remark.clone()).collect(),
+                learned_remarks: learned.into_iter().map(|(remark, _)| remark).collect(),
             },
             ..Findings::default()
         })

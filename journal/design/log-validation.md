@@ -28,6 +28,8 @@ Version 0.3.0 let an object omit any key, so a service that logged its whole tab
 The last condition reads only the log, after each batch, so no speculative comparison affects it. That is exact only where the model cannot have dropped the key,
 which is why the analysis of fixed domains stays. A log of changes and a log that has lost a row look the same, so the outcome is undecided, not rejected.
 
+On 200,000 lines with 13 objects each, three alternating runs on 3 loaded cores took 1.7 to 2.2 s before, and 2.3 to 2.4 s after. That pass is sequential.
+
 Two losses still pass: that of an unchanged initial row before any line had it, which is the documented line itself; and that of a row of a map whose keys are also selected as fields,
 before any line had it or if its keys may change.
 

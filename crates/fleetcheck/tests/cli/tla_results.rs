@@ -559,9 +559,9 @@ Shown == n";
 
 #[test]
 fn a_mistake_behind_a_false_constraint_is_no_doubt_in_any_space() {
-    let body = r"VARIABLE n
-Init == n = 0
-Next == n' = n + 1
+    let body = r"VARIABLES n, other
+Init == n = 0 /\ other = 0
+Next == n' = n + 1 /\ other' \in 0..1
 Small == n < 6
 Misspelled == [<<TRUE>> EXCEPT ![IF n = 6 THEN 2 ELSE 1] = TRUE][1]";
     for (constraints, exit_code) in [("Small Misspelled", 0), ("Misspelled Small", 3)] {

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use fleetcheck_model::{MemoryMonitor, add_memory_monitor, memory_shares};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::allocator::{allow_huge_pages, measure_anonymous_bytes, release_free_memory};
 use crate::stop::StopSignal;
@@ -30,6 +30,8 @@ const MIN_RETAINED_BYTES: u64 = 32 << 20;
 const OVERDRAFT_TIMEOUT: Duration = Duration::from_millis(200);
 /// The time that a stopped run has to free its memory, before another run is stopped or starts.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest wait for the releases of other threads, which may have a low priority.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Huge pages blur a limit below this.
 const MIN_HUGE_PAGE_LIMIT: u64 = 2 << 30;
 
@@ -48,6 +50,8 @@ pub struct MemoryPool {
     lease_dropped: Condvar,
     /// The number of times that free memory was returned to the system.
     release_count: AtomicU64,
+    /// Shared by the threads that are releasing memory.
+    release_lock: RwLock<()>,
     /// Whether the process was near a limit even after it had returned its free memory.
     is_congested: AtomicBool,
     within_limits_at: Mutex<Instant>,
@@ -87,6 +91,7 @@ impl MemoryPool {
             stop_flags: Mutex::default(),
             lease_dropped: Condvar::new(),
             release_count: AtomicU64::new(0),
+            release_lock: RwLock::default(),
             is_congested: AtomicBool::new(false),
             within_limits_at: Mutex::new(Instant::now()),
             allowance: Mutex::new((0, Instant::now())),
@@ -138,6 +143,7 @@ impl MemoryPool {
         thread_local!(static SEEN_COUNT: Cell<u64> = const { Cell::new(0) });
         let release_count = self.release_count.load(Relaxed);
         if SEEN_COUNT.replace(release_count) != release_count {
+            let _guard = self.release_lock.read();
             release_free_memory();
         }
     }
@@ -146,6 +152,14 @@ impl MemoryPool {
     fn release_memory(&self) -> u64 {
         self.release_count.fetch_add(1, Relaxed);
         self.release_thread_memory();
+        measure_anonymous_bytes()
+    }
+
+    /// Completes [`Self::release_memory`], and returns the size of the process. mimalloc unmaps on one
+    /// thread at a time, and the others return at once, while the free memory is still resident.
+    fn complete_release(&self) -> u64 {
+        let _guard = self.release_lock.try_write_for(RELEASE_TIMEOUT);
+        release_free_memory();
         measure_anonymous_bytes()
     }
 
@@ -192,6 +206,9 @@ impl MemoryPool {
             (self.is_congested).store(is_above(&usages, RELEASE_PERCENT), Relaxed);
             let unreleased_bytes = process.bytes;
             (process, usages) = list_usages(self.release_memory());
+            if is_above(&usages, OPTIONAL_WORK_PERCENT) {
+                (process, usages) = list_usages(self.complete_release());
+            }
             tracing::trace!(
                 unreleased_bytes,
                 process.bytes,
@@ -443,6 +460,22 @@ mod tests {
             pool.check_limits(bytes);
             assert_eq!(stops.each_ref().map(|stop| stop.load(Relaxed)), expected);
         }
+    }
+
+    #[test]
+    fn a_run_is_not_stopped_while_another_thread_releases_memory() {
+        let (pool, stop) = (MemoryPool::new(1 << 40), Arc::<AtomicBool>::default());
+        let _lease = pool.create_lease(1 << 40, &stop);
+        let release_guard = pool.release_lock.read();
+        std::thread::scope(|scope| {
+            scope.spawn(|| pool.check_limits(1 << 40));
+            while !pool.release_lock.is_locked_exclusive() {
+                assert!(!stop.load(Relaxed));
+                std::thread::yield_now();
+            }
+            drop(release_guard);
+        });
+        assert!(stop.load(Relaxed));
     }
 
     #[test]

@@ -14,15 +14,16 @@ use super::history::{History, LegacySummary, LogSummary};
 use super::term::LogId;
 use crate::NodeId;
 use crate::log::{LogState, RunHandle};
-use crate::store::{ENTRIES, ForeignLog, LogCopy, Store, decode_row, write_record};
+use crate::store::{
+    ENTRIES, ForeignLog, LEGACY_LOG_RECORD, LogCopy, Store, decode_row, write_record,
+};
 
-/// Holds the [`Description`] in the current log, so that not every start reads the legacy log.
-const DESCRIPTION_RECORD: &str = "legacy_log";
 /// An earlier release kept such a file until it had imported `log.outdated-SUFFIX.redb`.
 const IMPORT_MARKER_PREFIX: &str = "import-pending-";
 const SCRATCH_DIRECTORY_NAME: &str = "log-copy";
 const LAST_HANDLE_COUNT: usize = 64;
 
+/// The current log holds it, so that only the first start reads the legacy log.
 #[derive(Serialize, Deserialize)]
 struct Description {
     summary: LegacySummary,
@@ -48,7 +49,7 @@ impl LegacyLog {
         if !path.try_exists()? {
             return Ok(None);
         }
-        let description = match store.read_record(DESCRIPTION_RECORD)? {
+        let description = match store.read_record(LEGACY_LOG_RECORD)? {
             Some(description) => description,
             None => {
                 let copy = copy_log(path)?;
@@ -60,7 +61,7 @@ impl LegacyLog {
                 ensure!(copy.owner == owner, ForeignLog(message));
                 let description = describe_log(&copy)?;
                 store.write(Durability::Immediate, |transaction| {
-                    write_record(transaction, DESCRIPTION_RECORD, &description)
+                    write_record(transaction, LEGACY_LOG_RECORD, &description)
                 })?;
                 description
             }

@@ -29,6 +29,8 @@ pub fn list_members(replica: &Replica) -> Vec<MemberStatus> {
         let matched = matched.get(&node_id).copied().flatten();
         let admission = replica.transport.issuer.get_admission(node_id);
         let is_confirmed = matched >= admission.and_then(|admission| admission.catch_up_log_id);
+        // A member whose last request has failed may have restarted with an empty disk.
+        let report = reports.remove(&node_id);
         MemberStatus {
             node_id,
             role: node.role,
@@ -36,10 +38,11 @@ pub fn list_members(replica: &Replica) -> Vec<MemberStatus> {
             is_voter: true,
             is_up: silence.is_some_and(|silence| silence < replica.timing.lease),
             is_caught_up: is_confirmed
+                && report.is_some()
                 && matched.is_some_and(|id| id.index + MAX_LAG >= committed_index),
             silence,
             other_build: replica.builds.find_mismatch(&node.address),
-            unrestored_logs: (reports.remove(&node_id).unwrap_or_default()).unrestored_logs,
+            unrestored_logs: report.unwrap_or_default().unrestored_logs,
         }
     };
     replica.config.iter_nodes().map(describe_member).collect()

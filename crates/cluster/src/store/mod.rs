@@ -42,6 +42,8 @@ const FORMAT_VERSION: u32 = 4;
 pub const LOCAL_OWNER: &str = "local runs";
 /// The ids that such a log has deleted.
 pub const DELETED_RECORD: &str = "deleted";
+/// Describes the log of an earlier release that a node's log continues.
+pub const LEGACY_LOG_RECORD: &str = "legacy_log";
 const MAX_RESERVE_BYTES: u64 = 256 << 20;
 const CACHE_BYTES: usize = 1 << 20;
 /// redb reports this progress only before it rolls back a one-phase commit with a bad checksum.

@@ -1,13 +1,14 @@
 //! Computes the state of a node's log, of any format, without starting the node.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use redb::ReadableTable;
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 use super::legacy::{Importer, LegacyCommand, LegacyState};
 use super::tables::ENTRIES;
-use super::{Store, decode_row};
+use super::{LEGACY_LOG_RECORD, Store, decode_row};
+use crate::config::LEGACY_LOG_FILE_NAME;
 use crate::log::{Command, LogState};
 
 // These types are the parts of those of `raft` that all formats share.
@@ -25,6 +26,8 @@ struct SnapshotMeta {
 #[derive(Deserialize)]
 struct Applied<State> {
     runs: State,
+    #[serde(default)]
+    is_migrated: bool,
 }
 
 #[derive(Deserialize)]
@@ -44,6 +47,8 @@ enum EntryPayload<C> {
 struct Payload<C> {
     #[serde(rename = "Run")]
     command: Option<C>,
+    #[serde(rename = "CompleteMigration")]
+    migration: Option<IgnoredAny>,
 }
 
 fn decode_command<C: DeserializeOwned>(row: &[u8]) -> Result<Option<C>> {
@@ -56,7 +61,7 @@ fn decode_command<C: DeserializeOwned>(row: &[u8]) -> Result<Option<C>> {
 /// Returns the state of the snapshot, and the index of the first entry after it.
 fn read_snapshot<State: DeserializeOwned + Default>(store: &Store) -> Result<(State, u64)> {
     Ok(match store.read_record("snapshot")? {
-        Some((SnapshotMeta { last_log_id }, Applied { runs })) => {
+        Some((SnapshotMeta { last_log_id }, Applied { runs, .. })) => {
             (runs, last_log_id.map_or(0, |id| id.index + 1))
         }
         None => Default::default(),
@@ -81,8 +86,30 @@ fn apply_entry(importer: &mut Importer, state: &mut LogState, row: &[u8]) -> Res
     Ok(())
 }
 
+/// Fails if the log is to continue that of an earlier release, but may still lack its runs.
+fn check_migration(store: &Store) -> Result<()> {
+    let snapshot: Option<(IgnoredAny, Applied<IgnoredAny>)> = store.read_record("snapshot")?;
+    if store
+        .read_record::<IgnoredAny>(LEGACY_LOG_RECORD)?
+        .is_none()
+        || snapshot.is_some_and(|(_, applied)| applied.is_migrated)
+    {
+        return Ok(());
+    }
+    for row in store.begin_read()?.open_table(ENTRIES)?.iter()? {
+        let entry: Entry<IgnoredAny> = decode_row(row?.1.value())?;
+        if matches!(entry.payload, EntryPayload::Normal(payload) if payload.migration.is_some()) {
+            return Ok(());
+        }
+    }
+    bail!(
+        "its node has not completed the upgrade; its runs are in that node's {LEGACY_LOG_FILE_NAME}"
+    )
+}
+
 /// Applies all entries of `store`, because its commit index is only a lower bound.
 pub(super) fn replay_log(store: &Store) -> Result<LogState> {
+    check_migration(store)?;
     let (mut state, first_index) = read_snapshot(store)?;
     let LegacyState { origins } = read_snapshot(store)?.0;
     let mut importer = Importer { store, origins };

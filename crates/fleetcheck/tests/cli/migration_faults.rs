@@ -166,3 +166,16 @@ fn the_status_names_an_old_log_whose_runs_were_not_migrated() {
     assert_ne!(cluster.run_command(&command, 0)["added_count"], 0);
     wait_until(|| !read_status().contains("cluster restore"));
 }
+
+#[test]
+fn a_restore_refuses_a_log_whose_migration_is_incomplete() {
+    let (sandbox, _) = prepare_fixture(VERSION_2_FIXTURE);
+    let cluster = TestCluster::start_members(&sandbox, &[0]);
+    wait_for_log_line(&sandbox, 0, "started");
+    let log_path = cluster.get_log_path(0);
+    drop(cluster);
+    let new_sandbox = Sandbox::new("");
+    let cluster = TestCluster::start(&new_sandbox, 1);
+    let output = cluster.run_command(&format!("cluster restore {}", log_path.display()), 2);
+    assert_contains(output["error"].as_str().unwrap(), "log.legacy.redb");
+}

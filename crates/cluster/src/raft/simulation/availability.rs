@@ -338,3 +338,17 @@ fn a_leader_whose_handover_has_failed_lets_the_others_recover() {
     world.wait_until(|world| world.get_member(2).replica.is_confirmed());
     world.wait_for_new_runs();
 }
+
+/// An operator who replaces the machines one by one relies on that status.
+#[test]
+fn a_wiped_member_is_not_current_after_the_next_heartbeat() {
+    let mut world = World::with_nodes(3);
+    world.wait_for_recovery();
+    world.pause_clients();
+    let leader = world.get_member(world.find_leader());
+    let follower = (leader.replica.node_id + 1) % 3;
+    world.observations.borrow_mut().stalled_node = Some(follower);
+    world.restart_node(follower, None);
+    world.advance_time(leader.replica.timing.lease / 2);
+    assert!(!leader.list_members()[follower as usize].is_current());
+}

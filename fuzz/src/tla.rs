@@ -1,11 +1,11 @@
 //! TLA+ modules and their configurations.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use fleetcheck_frontend::{SourceFile, Sources, StopFlag};
+use fleetcheck_frontend::{SourceFile, Sources};
+use fleetcheck_job::CancellationToken;
 use fleetcheck_tla::frontend::CheckedSpecification;
 
 use crate::{Target, describe_acceptance};
@@ -40,12 +40,13 @@ fn check_specification(input: &[u8]) -> String {
         environment: &BTreeMap::new(),
         java_operators: &[],
     };
-    let stop = &StopFlag::default();
+    let stop = &CancellationToken::default();
     let result = std::thread::scope(|scope| {
         let (_running, receiver) = mpsc::channel::<()>();
         scope.spawn(move || {
-            let result = receiver.recv_timeout(EVALUATION_TIMEOUT);
-            stop.store(result == Err(mpsc::RecvTimeoutError::Timeout), Relaxed);
+            if receiver.recv_timeout(EVALUATION_TIMEOUT) == Err(mpsc::RecvTimeoutError::Timeout) {
+                stop.cancel();
+            }
         });
         CheckedSpecification::load(&sources, stop).map(|checked| {
             checked.normalize_definitions();
@@ -55,7 +56,7 @@ fn check_specification(input: &[u8]) -> String {
     if let Err(error) | Ok(Some(error)) = &result {
         let is_unsafe = |character: char| character.is_control() && character != '\n';
         assert!(!error.0.contains(is_unsafe), "{error:?}");
-        let has_timed_out = stop.load(Relaxed) && error.0.ends_with("stopped");
+        let has_timed_out = stop.is_cancelled() && error.0.ends_with("stopped");
         assert!(
             has_timed_out || error.0.contains("╭─["),
             "no position: {error}"

@@ -5,12 +5,11 @@
 
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use fleetcheck_job::StopFlag;
+use fleetcheck_job::CancellationToken;
 use redb::Durability;
 
 use crate::RunId;
@@ -40,19 +39,19 @@ pub struct NodeDirectory(PathBuf);
 
 pub struct LocalLog {
     pub path: PathBuf,
-    stop: StopFlag,
+    stop: CancellationToken,
 }
 
 impl LocalLog {
     pub fn new(data_directory: &Path) -> Self {
         Self {
             path: data_directory.join("runs.redb"),
-            stop: StopFlag::default(),
+            stop: CancellationToken::default(),
         }
     }
 
-    /// Once `stop` is set, a call fails if another process does not release the lock.
-    pub fn with_stop_flag(self, stop: StopFlag) -> Self {
+    /// Once `stop` is cancelled, a call fails if another process does not release the lock.
+    pub fn with_cancellation_token(self, stop: CancellationToken) -> Self {
         Self { stop, ..self }
     }
 
@@ -125,7 +124,7 @@ impl LocalLog {
         while let Err(error) = lock.try_lock() {
             ensure!(matches!(error, TryLockError::WouldBlock), error);
             ensure!(
-                !self.stop.load(Relaxed) || start_time.elapsed() < STOPPED_LOCK_TIMEOUT,
+                !self.stop.is_cancelled() || start_time.elapsed() < STOPPED_LOCK_TIMEOUT,
                 "another process holds the lock {}",
                 lock_path.display()
             );

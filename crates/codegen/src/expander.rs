@@ -5,9 +5,10 @@
 //! rule without candidates costs nothing.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use fleetcheck_model::{Expander, Expansion, FailureId, Model, PropertyKind, iterate_bits};
+use fleetcheck_model::{
+    CancellationToken, Expander, Expansion, FailureId, Model, PropertyKind, iterate_bits,
+};
 
 use crate::CompiledModel;
 
@@ -18,7 +19,7 @@ pub struct NativeExpander {
     /// One set of live rules per state of a group.
     possible: Vec<u64>,
     failing: Vec<u64>,
-    stop: Arc<AtomicBool>,
+    stop: CancellationToken,
     /// The states of a group in which a rule fires between two reads of `stop`.
     slice_mask: u64,
 }
@@ -40,7 +41,7 @@ impl NativeExpander {
             model,
             possible: sets.clone(),
             failing: sets,
-            stop: Arc::default(),
+            stop: CancellationToken::default(),
         }
     }
 
@@ -92,7 +93,7 @@ impl NativeExpander {
                 }
                 for (bit, mut remaining) in fired.list_columns() {
                     let rule = (rules[bit], &model.rules[rules[bit]]);
-                    while remaining != 0 && !self.stop.load(Relaxed) {
+                    while remaining != 0 && !self.stop.is_cancelled() {
                         let sources = remaining & self.slice_mask << remaining.trailing_zeros();
                         remaining ^= sources;
                         let sources = iterate_bits(sources).map(|row| first + row);
@@ -146,7 +147,7 @@ impl Expander for NativeExpander {
     ) {
         let model = &*self.model;
         expansion.reset_with_template(state.len(), model.template.as_ref());
-        for rule in rules.take_while(|_| !self.stop.load(Relaxed)) {
+        for rule in rules.take_while(|_| !self.stop.is_cancelled()) {
             let first = expansion.get_transitions().len();
             let action = (rule, &model.rules[rule]);
             (model.runner).fire_in_batch(action, state, 0..1, expansion, covers);
@@ -156,7 +157,7 @@ impl Expander for NativeExpander {
         }
     }
 
-    fn set_stop_flag(&mut self, stop: Arc<AtomicBool>) {
+    fn set_cancellation_token(&mut self, stop: CancellationToken) {
         self.stop = stop;
     }
 

@@ -1,12 +1,11 @@
 //! The compiled model.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use fleetcheck_model::analysis::Analysis;
 use fleetcheck_model::ir::{Command, Expr, Program};
 use fleetcheck_model::{
-    CompileError, Description, Expander, FailureId, Model, Outcome, PropertyKind,
+    CancellationToken, CompileError, Description, Expander, FailureId, Model, Outcome, PropertyKind,
 };
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
@@ -28,14 +27,14 @@ pub fn compile_program(
     program: Program,
     thread_count: usize,
 ) -> Result<CompiledModel, CompileError> {
-    compile_program_until(program, thread_count, Arc::default())
+    compile_program_until(program, thread_count, CancellationToken::default())
 }
 
-/// As [`compile_program`], but fails soon after `stop` is set.
+/// As [`compile_program`], but fails soon after `stop` is cancelled.
 pub fn compile_program_until(
     program: Program,
     thread_count: usize,
-    stop: Arc<AtomicBool>,
+    stop: CancellationToken,
 ) -> Result<CompiledModel, CompileError> {
     create_thread_pool(thread_count)?.install(|| CompiledModel::new(program, thread_count, stop))
 }
@@ -65,7 +64,7 @@ impl CompiledModel {
     fn new(
         mut program: Program,
         thread_count: usize,
-        stop: Arc<AtomicBool>,
+        stop: CancellationToken,
     ) -> Result<Self, CompileError> {
         definedness::optimize_start_states(&mut program);
         let mut compiler = Compiler::new(&program)?;
@@ -124,7 +123,7 @@ impl CompiledModel {
         let predicates = compiler.compile_conditions(&analysis, &program.predicates)?;
         let filters = FusedFilters::compile(&compiler, &analysis, &program)?;
         // What is compiled on first use must not fail.
-        compiler.stop = Arc::default();
+        compiler.stop = CancellationToken::default();
         Ok(Self {
             program,
             description,

@@ -5,14 +5,14 @@
 //! buffer content can make a call unsound.
 #![allow(unsafe_code)]
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 
 use cranelift_codegen::isa::OwnedTargetIsa;
 use cranelift_jit::{JITBuilder, JITModule};
-use fleetcheck_model::CompileError;
 use fleetcheck_model::analysis::Analysis;
 use fleetcheck_model::ir::{Command, Condition, Program};
+use fleetcheck_model::{CancellationToken, CompileError};
 
 use crate::backend::{compile_routine, create_host_isa, load_codes};
 use crate::emit::{Emitter, Status, emit_filter, emit_row_routine};
@@ -44,7 +44,7 @@ pub struct Compiler {
     runtime: Arc<Runtime>,
     functions: Option<Arc<CodeMemory>>,
     /// Once it is set, compilation fails at the next routine.
-    pub stop: Arc<AtomicBool>,
+    pub stop: CancellationToken,
 }
 
 impl Compiler {
@@ -56,7 +56,7 @@ impl Compiler {
             isa: create_host_isa()?,
             runtime,
             functions: None,
-            stop: Arc::default(),
+            stop: CancellationToken::default(),
         };
         let (memory, addresses) = compiler
             .compile_all(&program.functions, |emitter, function| {
@@ -167,7 +167,7 @@ impl Compiler {
         let codes = sources
             .par_iter()
             .map(|source| {
-                (!self.stop.load(Ordering::Relaxed)).then(|| {
+                (!self.stop.is_cancelled()).then(|| {
                     compile_routine(&*self.isa, &self.runtime, |emitter| emit(emitter, source))
                 })
             })

@@ -17,7 +17,7 @@ const PURGE_DELAY_MILLISECONDS: i64 = 10_000;
 const STEP_BYTES: usize = 2 << 20;
 const MIN_STEPWISE_BYTES: usize = 4 * STEP_BYTES;
 
-/// mimalloc, except that a large block is never resident twice while it grows. No stop flag can
+/// mimalloc, except that a large block is never resident twice while it grows. No cancellation token can
 /// interrupt that copy, so it could exceed the memory limit by the size of the block.
 pub struct Allocator;
 

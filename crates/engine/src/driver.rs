@@ -15,7 +15,6 @@ use crate::search::progress::{describe_coverage, describe_progress};
 use crate::search::report::{Report, StepResult};
 use crate::search::step::Step;
 use crate::space::CompiledProblem;
-use crate::stop::Watchdog;
 use crate::store::Storage;
 use crate::store::batch_store::RoundBatches;
 use crate::store::checkpoint::{Checkpointer, Manifest, SavedShard};
@@ -54,7 +53,6 @@ pub struct Driver {
     write_time: Duration,
     /// This member has advanced `search` by itself in the current round.
     has_run_solo_rounds: bool,
-    watchdog: Option<Watchdog>,
     pub is_leaving: Arc<AtomicBool>,
     chunks: Arc<ChunkQueue>,
     pub progress: Arc<Mutex<Progress>>,
@@ -97,7 +95,6 @@ impl Driver {
             report: Report::default(),
             write_time: Duration::ZERO,
             has_run_solo_rounds: false,
-            watchdog: None,
             is_leaving: Arc::default(),
             chunks: Arc::clone(chunks),
             progress: Arc::default(),
@@ -188,10 +185,9 @@ impl Driver {
         let timeout = search.planning.get_level_timeout(&search.ledger, problem);
         let (result, has_timed_out) = match timeout.filter(|_| is_new_level) {
             None => (executor.run_step(input), false),
-            Some(timeout) => (self
-                .watchdog
-                .get_or_insert_with(|| Watchdog::new(&self.compiled.stop)))
-            .run_with_timeout(timeout, || executor.run_step(input)),
+            Some(timeout) => (self.compiled.stop)
+                .run_with_timeout(timeout, || executor.run_step(input))
+                .map_err(describe_error("cannot start the timer thread"))?,
         };
         let mut report = match result {
             Err(EngineError::Aborted) if has_timed_out => Report {

@@ -26,7 +26,6 @@ mod planner;
 mod problem;
 mod search;
 mod space;
-mod stop;
 mod store;
 mod strategies;
 mod work;
@@ -35,13 +34,13 @@ pub use allocator::{Allocator, configure_process, measure_anonymous_bytes};
 pub use alone::run_alone;
 pub use engine::Engine;
 pub use error::catch_panic;
+pub use fleetcheck_model::CancellationToken;
 pub use fleetcheck_model::memory_shares;
 pub use hooks::*;
 pub use interface::*;
 pub use ledger_entry::*;
 pub use memory_pool::{MemoryLease, MemoryPool};
 pub use problem::*;
-pub use stop::StopSignal;
 
 /// The stack size of a thread that runs a model. Generated code bounds its recursion to fit.
 pub const STACK_SIZE: usize = fleetcheck_model::ir::EVALUATION_STACK_BYTES;

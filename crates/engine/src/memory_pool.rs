@@ -8,11 +8,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
-use fleetcheck_model::{MemoryMonitor, add_memory_monitor, memory_shares};
+use fleetcheck_model::{
+    CancellationToken, MemoryMonitor, WeakCancellationToken, add_memory_monitor, memory_shares,
+};
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::allocator::{allow_huge_pages, measure_anonymous_bytes, release_free_memory};
-use crate::stop::StopSignal;
 
 /// The process is measured again before it can reach a limit at this rate, in bytes per second.
 const MAX_GROWTH_RATE: f64 = 16e9;
@@ -45,8 +46,8 @@ pub struct MemoryPool {
     limit: u64,
     /// In the order of their creation.
     leases: Mutex<Vec<Weak<MemoryLease>>>,
-    /// The stop flag of each lease that has not returned its memory to the system yet.
-    stop_flags: Mutex<Vec<Arc<AtomicBool>>>,
+    /// The cancellation token of each lease that has not returned its memory to the system yet.
+    job_stops: Mutex<Vec<CancellationToken>>,
     lease_dropped: Condvar,
     /// The number of times that free memory was returned to the system.
     release_count: AtomicU64,
@@ -74,10 +75,10 @@ pub struct MemoryLease {
     /// The uncharged memory of the process, at the last measurement that excluded free memory.
     uncharged_bytes: AtomicU64,
     has_huge_pages: AtomicBool,
-    job_stop: Arc<AtomicBool>,
-    search_stop: Mutex<Weak<StopSignal>>,
-    /// The stop flag of work that only speeds the run up.
-    optional_stop: Mutex<Weak<AtomicBool>>,
+    job_stop: CancellationToken,
+    search_stop: Mutex<WeakCancellationToken>,
+    /// The cancellation token of work that only speeds the run up.
+    optional_stop: Mutex<WeakCancellationToken>,
     /// When the run was stopped, and the limit that it reached.
     exhaustion: OnceLock<(Instant, u64)>,
 }
@@ -88,7 +89,7 @@ impl MemoryPool {
         let pool = Arc::new(Self {
             limit,
             leases: Mutex::default(),
-            stop_flags: Mutex::default(),
+            job_stops: Mutex::default(),
             lease_dropped: Condvar::new(),
             release_count: AtomicU64::new(0),
             release_lock: RwLock::default(),
@@ -101,19 +102,23 @@ impl MemoryPool {
         pool
     }
 
-    /// Adds a run that may use `limit` bytes. `stop` is set if it runs out of memory.
-    pub fn create_lease(self: &Arc<Self>, limit: u64, stop: &Arc<AtomicBool>) -> Arc<MemoryLease> {
+    /// Adds a run that may use `limit` bytes. `stop` is cancelled if it runs out of memory.
+    pub fn create_lease(
+        self: &Arc<Self>,
+        limit: u64,
+        stop: &CancellationToken,
+    ) -> Arc<MemoryLease> {
         let mut process_bytes = measure_anonymous_bytes();
         if process_bytes > limit / 8 {
             self.wait_for_stopped_runs();
             process_bytes = self.release_memory();
         }
         let mut lease = MemoryLease::create_unmonitored(limit);
-        (lease.pool, lease.job_stop) = (Some(Arc::clone(self)), Arc::clone(stop));
+        (lease.pool, lease.job_stop) = (Some(Arc::clone(self)), stop.clone());
         lease.foreign_bytes = process_bytes.saturating_sub(limit / 8).into();
         lease.uncharged_bytes = process_bytes.into();
         let lease = Arc::new(lease);
-        self.stop_flags.lock().push(Arc::clone(stop));
+        self.job_stops.lock().push(stop.clone());
         self.leases.lock().push(Arc::downgrade(&lease));
         self.check_limits(0);
         let pool = Arc::downgrade(self);
@@ -130,8 +135,8 @@ impl MemoryPool {
     /// so exceed its limit by their size.
     fn wait_for_stopped_runs(&self) {
         self.lease_dropped.wait_while_for(
-            &mut self.stop_flags.lock(),
-            |flags| flags.iter().any(|flag| flag.load(Relaxed)),
+            &mut self.job_stops.lock(),
+            |tokens| tokens.iter().any(CancellationToken::is_cancelled),
             STOP_TIMEOUT,
         );
     }
@@ -223,7 +228,7 @@ impl MemoryPool {
                 .iter()
                 .filter_map(|lease| lease.optional_stop.lock().upgrade())
             {
-                stop.store(true, Relaxed);
+                stop.cancel();
                 is_cancelling = true;
             }
         }
@@ -313,7 +318,7 @@ impl MemoryLease {
             foreign_bytes: AtomicU64::new(0),
             uncharged_bytes: AtomicU64::new(0),
             has_huge_pages: AtomicBool::new(false),
-            job_stop: Arc::default(),
+            job_stop: CancellationToken::default(),
             search_stop: Mutex::default(),
             optional_stop: Mutex::default(),
             exhaustion: OnceLock::new(),
@@ -344,17 +349,17 @@ impl MemoryLease {
         ))
     }
 
-    /// Makes the pool set `signal` too when it stops the run.
-    pub fn attach_search(&self, signal: &Arc<StopSignal>) {
-        *self.search_stop.lock() = Arc::downgrade(signal);
+    /// Makes the pool cancel `stop` too when it stops the run.
+    pub fn attach_search(&self, stop: &CancellationToken) {
+        *self.search_stop.lock() = stop.downgrade();
         if self.exhaustion.get().is_some() {
-            signal.set_exhausted();
+            stop.cancel();
         }
     }
 
-    /// Makes the pool set `stop` before the uncharged memory of its work can end the run.
-    pub(crate) fn attach_optional_work(&self, stop: &Arc<AtomicBool>) {
-        *self.optional_stop.lock() = Arc::downgrade(stop);
+    /// Makes the pool cancel `stop` before the uncharged memory of its work can end the run.
+    pub(crate) fn attach_optional_work(&self, stop: &CancellationToken) {
+        *self.optional_stop.lock() = stop.downgrade();
     }
 
     /// Allows huge pages in the process until the run ends, unless its limit is small.
@@ -416,8 +421,8 @@ impl MemoryLease {
                 charged_bytes,
                 "stopping a run that is out of memory"
             );
-            self.job_stop.store(true, Relaxed);
-            (self.search_stop.lock().upgrade()).inspect(|signal| signal.set_exhausted());
+            self.job_stop.cancel();
+            (self.search_stop.lock().upgrade()).inspect(CancellationToken::cancel);
         }
     }
 }
@@ -428,9 +433,9 @@ impl Drop for MemoryLease {
             let leases = pool.list_leases();
             allow_huge_pages((leases.iter()).any(|lease| lease.has_huge_pages.load(Relaxed)));
             pool.release_memory();
-            let flags = &mut *pool.stop_flags.lock();
-            if let Some(index) = flags.iter().position(|it| Arc::ptr_eq(it, &self.job_stop)) {
-                flags.swap_remove(index);
+            let tokens = &mut *pool.job_stops.lock();
+            if let Some(index) = tokens.iter().position(|it| *it == self.job_stop) {
+                tokens.swap_remove(index);
             }
             pool.lease_dropped.notify_all();
         }
@@ -449,7 +454,7 @@ mod tests {
 
     #[test]
     fn the_next_run_is_stopped_at_once_if_the_process_passes_its_limit() {
-        let (limit, stops) = (1 << 40, <[Arc<AtomicBool>; 2]>::default());
+        let (limit, stops) = (1 << 40, <[CancellationToken; 2]>::default());
         let pool = MemoryPool::new(limit);
         let _leases = stops.each_ref().map(|stop| pool.create_lease(limit, stop));
         for (bytes, expected) in [
@@ -458,38 +463,38 @@ mod tests {
             (limit, [true, true]),
         ] {
             pool.check_limits(bytes);
-            assert_eq!(stops.each_ref().map(|stop| stop.load(Relaxed)), expected);
+            assert_eq!(stops.each_ref().map(|stop| stop.is_cancelled()), expected);
         }
     }
 
     #[test]
     fn a_run_is_not_stopped_while_another_thread_releases_memory() {
-        let (pool, stop) = (MemoryPool::new(1 << 40), Arc::<AtomicBool>::default());
+        let (pool, stop) = (MemoryPool::new(1 << 40), CancellationToken::default());
         let _lease = pool.create_lease(1 << 40, &stop);
         let release_guard = pool.release_lock.read();
         std::thread::scope(|scope| {
             scope.spawn(|| pool.check_limits(1 << 40));
             while !pool.release_lock.is_locked_exclusive() {
-                assert!(!stop.load(Relaxed));
+                assert!(!stop.is_cancelled());
                 std::thread::yield_now();
             }
             drop(release_guard);
         });
-        assert!(stop.load(Relaxed));
+        assert!(stop.is_cancelled());
     }
 
     #[test]
     fn a_run_starts_after_a_stopped_run_has_returned_its_memory() {
-        let (pool, stop) = (MemoryPool::new(1 << 40), Arc::<AtomicBool>::default());
+        let (pool, stop) = (MemoryPool::new(1 << 40), CancellationToken::default());
         let stopped_lease = pool.create_lease(1 << 40, &stop);
-        stop.store(true, Relaxed);
+        stop.cancel();
         let (weak_lease, start) = (Arc::downgrade(&stopped_lease), Instant::now());
         std::thread::scope(|scope| {
             scope.spawn(|| {
                 std::thread::sleep(STOP_TIMEOUT / 10);
                 drop(stopped_lease);
             });
-            pool.create_lease(4096, &Arc::default());
+            pool.create_lease(4096, &CancellationToken::default());
             assert!(weak_lease.strong_count() == 0 || start.elapsed() >= STOP_TIMEOUT);
         });
     }

@@ -2,10 +2,9 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use fleetcheck_model::{Model, Oracle, StubbornSets, Symmetry, Throttle};
+use fleetcheck_model::{CancellationToken, Model, Oracle, StubbornSets, Symmetry, Throttle};
 use fleetcheck_sets::SymbolicModel;
 use serde::{Deserialize, Serialize};
 
@@ -44,13 +43,13 @@ pub enum Space {
 
 /// A model with its oracle, or the reason why there is none.
 pub type SetModelResult = Result<(Arc<dyn Model>, Arc<dyn Oracle>), String>;
-type CreateSetModel = dyn Fn(&Arc<AtomicBool>, &Arc<Throttle>) -> SetModelResult + Send + Sync;
+type CreateSetModel = dyn Fn(&CancellationToken, &Arc<Throttle>) -> SetModelResult + Send + Sync;
 
 /// Creates the model of a search on sets, which has the same rules and states as that of the flat
 /// search, in another encoding.
 #[derive(Clone)]
 pub struct SetModelFactory {
-    /// Takes a stop flag. Its result depends on the problem alone.
+    /// Takes a cancellation token. Its result depends on the problem alone.
     pub create_model: Arc<CreateSetModel>,
     /// The states that the flat search finds first. With 0, it moves to sets without a trial.
     pub min_state_count: u128,
@@ -105,7 +104,7 @@ impl Problem {
     }
 
     /// Translates the model for a search on sets, or returns why there can be none.
-    pub fn create_symbolic_model(&self, stop: &Arc<AtomicBool>) -> Result<SymbolicModel, String> {
+    pub fn create_symbolic_model(&self, stop: &CancellationToken) -> Result<SymbolicModel, String> {
         if matches!(self.reduction, Reduction::Stubborn(_)) {
             return Err("stubborn sets select the rules of single states".to_owned());
         }

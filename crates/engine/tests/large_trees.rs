@@ -1,7 +1,7 @@
 //! A search on sets whose decision trees outgrow their limit.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::thread::{self, ThreadId};
 
 use fleetcheck_engine::{
@@ -9,8 +9,8 @@ use fleetcheck_engine::{
 };
 use fleetcheck_job::{Job, RunSpec, SourceFile, prepare};
 use fleetcheck_model::{
-    DecisionTrees, Description, Expander, FailureId, Learner, LearningError, Model, Outcome,
-    PropertyKind,
+    CancellationToken, DecisionTrees, Description, Expander, FailureId, Learner, LearningError,
+    Model, Outcome, PropertyKind,
 };
 use fleetcheck_testkit::members::Cluster;
 
@@ -52,7 +52,7 @@ impl Learner for Limited<Box<dyn Learner>> {
     fn learn_states(
         &mut self,
         states: &[u64],
-        stop: &Arc<AtomicBool>,
+        stop: &CancellationToken,
     ) -> Result<bool, LearningError> {
         if thread::current().id() == self.search_thread
             && self.call_count.fetch_add(1, Relaxed) >= self.max_call_count
@@ -62,7 +62,7 @@ impl Learner for Limited<Box<dyn Learner>> {
         self.inner.learn_states(states, stop)
     }
 
-    fn export_trees(&mut self, stop: &AtomicBool) -> DecisionTrees {
+    fn export_trees(&mut self, stop: &CancellationToken) -> DecisionTrees {
         self.inner.export_trees(stop)
     }
 }

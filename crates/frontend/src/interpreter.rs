@@ -19,7 +19,7 @@ pub trait Interpreter: Send + Sync {
 
     fn get_outline(&self) -> &Outline;
 
-    /// Whether the stop flag is set.
+    /// Whether the cancellation token is set.
     fn is_stopped(&self) -> bool;
 
     /// Lists the instances of all properties, in source order within each kind.
@@ -148,7 +148,7 @@ pub struct EvaluationError {
     /// Schedules hold it, so it has no file name or line number.
     pub message: String,
     pub location: Location,
-    /// A limit was reached or the stop flag was set. That is never a violation.
+    /// A limit was reached or the cancellation token was set. That is never a violation.
     pub is_limit: bool,
 }
 

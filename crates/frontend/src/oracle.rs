@@ -2,9 +2,11 @@
 
 use std::io::Read;
 
+use fleetcheck_model::CancellationToken;
+
 use crate::replay::{self, ReplayOptions, ReplayReport, SearchStep, Target};
 use crate::{
-    Fairness, Interpreter, Property, Schedule, StateFacts, StopFlag, TraceStep, ValidationError,
+    Fairness, Interpreter, Property, Schedule, StateFacts, TraceStep, ValidationError,
     ValidationOptions, ValidationReport, Value, inspection, validate,
 };
 
@@ -43,7 +45,7 @@ pub trait Oracle: Send + Sync {
         &self,
         log: &mut dyn Read,
         options: &ValidationOptions,
-        stop: &StopFlag,
+        stop: &CancellationToken,
     ) -> Result<ValidationReport, ValidationError>;
 }
 
@@ -87,7 +89,7 @@ impl<I: Interpreter> Oracle for I {
         &self,
         log: &mut dyn Read,
         options: &ValidationOptions,
-        stop: &StopFlag,
+        stop: &CancellationToken,
     ) -> Result<ValidationReport, ValidationError> {
         validate::validate_log(self, log, options, stop)
     }

@@ -5,12 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufReader, Read};
-use std::sync::atomic::Ordering::Relaxed;
 
-use fleetcheck_model::DeadlockMode;
+use fleetcheck_model::{CancellationToken, DeadlockMode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Environment, StopFlag};
+use crate::Environment;
 
 /// The version of the schedule format that this checker reads and writes.
 pub(crate) const SCHEDULE_VERSION: u32 = 1;
@@ -112,12 +111,12 @@ pub enum ScheduleError {
 
 struct StoppableReader<'a> {
     bytes: &'a [u8],
-    stop: &'a StopFlag,
+    stop: &'a CancellationToken,
 }
 
 impl Read for StoppableReader<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match self.stop.load(Relaxed) {
+        match self.stop.is_cancelled() {
             true => Err(io::Error::other("interrupted")),
             false => self.bytes.read(buffer),
         }
@@ -127,12 +126,12 @@ impl Read for StoppableReader<'_> {
 impl Schedule {
     /// Reads a schedule file, which may start with a UTF-8 byte order mark.
     pub fn parse_json(bytes: &[u8]) -> Result<Self, ScheduleError> {
-        Self::parse_json_until(bytes, &StopFlag::default())
+        Self::parse_json_until(bytes, &CancellationToken::default())
     }
 
-    /// As [`Self::parse_json`], but fails once `stop` is set. The steps can need many times the memory
+    /// As [`Self::parse_json`], but fails once `stop` is cancelled. The steps can need many times the memory
     /// of their text.
-    pub fn parse_json_until(bytes: &[u8], stop: &StopFlag) -> Result<Self, ScheduleError> {
+    pub fn parse_json_until(bytes: &[u8], stop: &CancellationToken) -> Result<Self, ScheduleError> {
         #[derive(Deserialize)]
         struct VersionField {
             version: u64,

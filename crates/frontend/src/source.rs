@@ -2,16 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use fleetcheck_model::ir::Program;
-use fleetcheck_model::{FailureId, Model, ScalarsetLayout, Symmetry, Throttle};
+use fleetcheck_model::{CancellationToken, FailureId, Model, ScalarsetLayout, Symmetry, Throttle};
 use serde::{Deserialize, Serialize};
 
 use crate::{Doubt, Oracle, Outline, Value, Violation};
-
-/// Set to true to end compilation, interpretation and replay early.
-pub type StopFlag = Arc<AtomicBool>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceFile {
@@ -94,7 +90,7 @@ pub trait SourceModel: Send + Sync {
     }
 
     /// Whether every path is known to have a continuation that satisfies the fairness conditions.
-    fn is_machine_closed(&self, _stop: &StopFlag) -> bool {
+    fn is_machine_closed(&self, _stop: &CancellationToken) -> bool {
         true
     }
 
@@ -114,7 +110,7 @@ pub trait SourceModel: Send + Sync {
 
     /// Reports the mistakes for which [`Self::lower_model`] refuses the model, and which the interpreter
     /// does not: a false assumption about the constants, or an error in the initial predicate.
-    fn check_preconditions(&self, _stop: &StopFlag) -> Result<(), SourceError> {
+    fn check_preconditions(&self, _stop: &CancellationToken) -> Result<(), SourceError> {
         Ok(())
     }
 
@@ -133,18 +129,22 @@ pub trait SourceModel: Send + Sync {
         &self,
         _state_count: u128,
         _level_count: usize,
-        _stop: &StopFlag,
+        _stop: &CancellationToken,
     ) -> Result<Option<Violation>, SourceError> {
         Ok(None)
     }
 
-    /// Returns a boxed [`Interpreter`](crate::Interpreter). Once `stop` is set, its evaluations
+    /// Returns a boxed [`Interpreter`](crate::Interpreter). Once `stop` is cancelled, its evaluations
     /// fail promptly with [`EvaluationError::is_limit`](crate::EvaluationError::is_limit).
-    fn create_interpreter(&self, stop: &StopFlag) -> Box<dyn Oracle + '_>;
+    fn create_interpreter(&self, stop: &CancellationToken) -> Box<dyn Oracle + '_>;
 
     /// The result must be a function of the sources and `request` alone, because every member of a
     /// search computes it.
-    fn lower_model(&self, request: &LowerRequest, stop: &StopFlag) -> Result<Lowered, SourceError>;
+    fn lower_model(
+        &self,
+        request: &LowerRequest,
+        stop: &CancellationToken,
+    ) -> Result<Lowered, SourceError>;
 }
 
 #[derive(Clone, Debug, Default)]
@@ -258,7 +258,7 @@ pub trait Encoding: Send + Sync {
         &self,
         _failure: Option<FailureId>,
         _path: &[Vec<u64>],
-        _stop: &StopFlag,
+        _stop: &CancellationToken,
     ) -> Option<SourceError> {
         None
     }
@@ -271,7 +271,7 @@ pub trait Encoding: Send + Sync {
         _timeout: std::time::Duration,
         _path: &[Vec<u64>],
         _has_failed: bool,
-        _stop: &StopFlag,
+        _stop: &CancellationToken,
     ) -> PrintedText {
         PrintedText::default()
     }
@@ -288,7 +288,7 @@ pub trait Encoding: Send + Sync {
         &self,
         _failure: FailureId,
         _path: &[Vec<u64>],
-        _stop: &StopFlag,
+        _stop: &CancellationToken,
     ) -> Result<String, SourceError> {
         Err(SourceError("the layout cannot be widened".to_owned()))
     }

@@ -12,7 +12,6 @@ mod records;
 mod replay;
 mod resources;
 mod side_searches;
-mod stop;
 
 pub use conclusion::simulation::SimulationSummary;
 pub use execution::Execution;
@@ -20,9 +19,10 @@ pub use fleetcheck_frontend::escape_controls;
 pub use fleetcheck_frontend::{
     Binding, Candidate, Change, Doubt, DoubtName, ElementChanges, Environment, Explanation, Itf,
     JavaOperator, PropertyKind, ReplayReport, ReplayStatus, RuleGroup, Schedule, Selector,
-    SourceError, SourceFile, StopFlag, TraceStep, ValidationError, ValidationOptions,
-    ValidationReport, ValidationStatus, Value, Violation, list_states,
+    SourceError, SourceFile, TraceStep, ValidationError, ValidationOptions, ValidationReport,
+    ValidationStatus, Value, Violation, list_states,
 };
+pub use fleetcheck_model::CancellationToken;
 pub use fleetcheck_simulation::{DEFAULT_MAX_DEPTH, WalkOptions, WalkStrategy};
 pub use fleetcheck_tla::{collect_imports, find_module_path};
 pub use job::{Job, prepare, prepare_until, validate_spec, validate_until};

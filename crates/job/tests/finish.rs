@@ -1,7 +1,8 @@
 //! `Job::finish` on summaries that an engine could return, wrong ones included.
 
 use fleetcheck_engine::{CountChecksum, Counterexample, Summary, ViolationKind};
-use fleetcheck_job::{JobError, RunResult, RunSpec, StopFlag, Verdict, prepare, prepare_until};
+use fleetcheck_job::{JobError, RunResult, RunSpec, Verdict, prepare, prepare_until};
+use fleetcheck_model::CancellationToken;
 
 const MODEL: &str = r#"
 var count: 0 .. 3;
@@ -102,7 +103,8 @@ fn a_removed_trace_is_derived_again() {
 
 #[test]
 fn a_stopped_compilation_is_no_error_of_the_model() {
-    let stop = StopFlag::new(true.into());
+    let stop = CancellationToken::default();
+    stop.cancel();
     let outcome = prepare_until(&RunSpec::new("counter.m", MODEL), &stop);
     assert_eq!(outcome.err(), Some(JobError::Stopped));
 }

@@ -86,7 +86,7 @@ impl PredicateEvaluator {
     pub(crate) fn new(problem: &Problem) -> Self {
         let description = problem.get_description();
         let mut expander = Arc::clone(&problem.model).create_expander();
-        expander.set_stop_flag(Arc::clone(&problem.stop));
+        expander.set_cancellation_token(problem.stop.clone());
         if let Some(memory) = &problem.memory {
             expander.set_memory_account(MemoryAccount::new(memory));
         }

@@ -1,11 +1,10 @@
 //! The model of a check.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fleetcheck_model::{
-    Canonicalizer, CycleQuery, Description, MemoryTracker, Model, Obligation, Outcome,
-    StateCondition, StepClass, StubbornSets,
+    CancellationToken, Canonicalizer, CycleQuery, Description, MemoryTracker, Model, Obligation,
+    Outcome, StateCondition, StepClass, StubbornSets,
 };
 
 use crate::{Error, Result};
@@ -19,7 +18,7 @@ pub struct Problem {
     pub canonicalizer: Option<Arc<dyn Canonicalizer>>,
     /// The reduction under which the states were found. It must be `None` if there are cycle queries.
     pub stubborn_sets: Option<Arc<dyn StubbornSets>>,
-    pub stop: Arc<AtomicBool>,
+    pub stop: CancellationToken,
     /// The run to which the caches of evaluators are charged.
     pub memory: Option<Arc<dyn MemoryTracker>>,
     pub planted_fault: Option<PlantedFault>,
@@ -58,7 +57,7 @@ impl Problem {
     }
 
     pub(crate) fn check_stop(&self) -> Result {
-        match self.stop.load(Relaxed) {
+        match self.stop.is_cancelled() {
             true => Err(Error::Stopped),
             false => Ok(()),
         }

@@ -5,7 +5,8 @@
 use std::hash::{Hash, Hasher};
 use std::ops::{Deref, Range};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+
+use crate::CancellationToken;
 
 /// How an evaluation ends early.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -110,13 +111,13 @@ pub trait Learner: Send {
     fn learn_states(
         &mut self,
         states: &[u64],
-        stop: &Arc<AtomicBool>,
+        stop: &CancellationToken,
     ) -> Result<bool, LearningError>;
 
     /// Also evaluates the rules on other combinations of the codes that have occurred. That is slow,
     /// but saves later calls. The trees may lose what they knew.
     fn complete_trees(&mut self) {}
 
-    /// If `stop` is set meanwhile, the trees are incomplete, and so are those of every later call.
-    fn export_trees(&mut self, stop: &AtomicBool) -> DecisionTrees;
+    /// If `stop` is cancelled meanwhile, the trees are incomplete, and so are those of every later call.
+    fn export_trees(&mut self, stop: &CancellationToken) -> DecisionTrees;
 }

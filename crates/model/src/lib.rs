@@ -3,6 +3,7 @@
 
 pub mod analysis;
 mod batch_expander;
+mod cancellation;
 mod checksum;
 mod description;
 mod expansion;
@@ -18,6 +19,7 @@ mod temporal;
 mod throttle;
 
 pub use batch_expander::*;
+pub use cancellation::*;
 pub use checksum::*;
 pub use description::*;
 pub use expansion::*;

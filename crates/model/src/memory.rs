@@ -12,7 +12,7 @@ static MONITORS: RwLock<Vec<Weak<dyn MemoryMonitor>>> = RwLock::new(Vec::new());
 
 /// Enforces the memory limits of the runs in a process.
 pub trait MemoryMonitor: Send + Sync {
-    /// Sets the stop flag of a run if `bytes` more would take the process past a limit.
+    /// Sets the cancellation token of a run if `bytes` more would take the process past a limit.
     fn check_growth(&self, bytes: u64);
 }
 
@@ -24,7 +24,7 @@ pub fn add_memory_monitor(monitor: Weak<dyn MemoryMonitor>) {
 }
 
 /// Lets the monitors stop a run although their own threads are late, and release the free memory of the
-/// calling thread. A long computation calls it regularly, and then tests its stop flag.
+/// calling thread. A long computation calls it regularly, and then tests its cancellation token.
 pub fn poll_memory() {
     thread_local!(static NEXT_POLL: Cell<Option<Instant>> = const { Cell::new(None) });
     let now = Instant::now();
@@ -41,7 +41,7 @@ fn check_growth(bytes: usize) {
 }
 
 /// Precedes an operation that needs `bytes` of uncharged memory, and cannot be interrupted. The caller
-/// then tests its stop flag.
+/// then tests its cancellation token.
 #[inline]
 pub fn announce_allocation(bytes: usize) {
     if bytes >= MIN_ANNOUNCED_BYTES {

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use fleetcheck_frontend::{
     PropertyKind, ReplayOptions, ReplayReport, ReplayStatus, Schedule, ScheduleError, SearchStep,
-    SourceModel, Sources, StopFlag, Value, Violation, list_states,
+    SourceModel, Sources, Value, Violation, list_states,
 };
-use fleetcheck_model::DeadlockMode;
+use fleetcheck_model::{CancellationToken, DeadlockMode};
 use fleetcheck_murphi::{LowerOptions, MurphiModel, load_model, lower_model, parse_model};
 
 /// Rule instances 0 and 1 increment a counter; 2 and 3 reset one.
@@ -71,7 +71,8 @@ fn name_path(text: &str, target: Target, rules: &[u32]) -> Result<Schedule, Stri
         preferred_name: None,
         is_result: None,
     });
-    (load_text(text).create_interpreter(&StopFlag::default())).name_path(&mut steps, target)
+    (load_text(text).create_interpreter(&CancellationToken::default()))
+        .name_path(&mut steps, target)
 }
 
 fn create_schedule(text: &str, target: Target, rules: &[u32]) -> Schedule {
@@ -88,7 +89,8 @@ fn replay_within(text: &str, schedule: &Schedule, state_limit: usize) -> ReplayR
         is_machine_closed: &|| true,
         exclude_violation: &|| Err("the model is too large".to_owned()),
     };
-    (load_text(text).create_interpreter(&StopFlag::default())).replay_schedule(&schedule, &options)
+    (load_text(text).create_interpreter(&CancellationToken::default()))
+        .replay_schedule(&schedule, &options)
 }
 
 fn replay_text(text: &str, schedule: &Schedule) -> ReplayReport {
@@ -470,13 +472,13 @@ fn a_loop_that_closes_later_after_an_edit_is_still_reproduced() {
 #[test]
 fn a_stop_ends_the_creation_of_a_trace() {
     let text = "var x: 0..9; startstate x := 0; end; rule x := (x + 1) % 10; end; liveness x > 9;";
-    let stop = StopFlag::default();
+    let stop = CancellationToken::default();
     let options = ReplayOptions {
         deadlock: DeadlockMode::Off,
         checks_liveness: false,
         state_limit: 1,
         search_region: &|_| {
-            stop.store(true, std::sync::atomic::Ordering::Relaxed);
+            stop.cancel();
             Err("out of memory".to_owned())
         },
         is_machine_closed: &|| true,

@@ -5,7 +5,9 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use fleetcheck_codegen::{CompiledModel, compile_program};
-use fleetcheck_model::{Model, Outcome, PropertyKind, StateChecksum, add_checksums};
+use fleetcheck_model::{
+    CancellationToken, Model, Outcome, PropertyKind, StateChecksum, add_checksums,
+};
 use fleetcheck_murphi::{LowerOptions, lower_model, parse_model};
 use fleetcheck_sets::{
     Plan, Predicate, RuleSelection, SetContext, SetDecoder, SetEncoder, SetId, SetSpace,
@@ -281,7 +283,9 @@ fn operations_agree_with_explicit_states() {
         let typed = parse_model("random.m", text, &[]).unwrap();
         let model =
             compile_program(lower_model(&typed, &LowerOptions::default()).unwrap(), 1).unwrap();
-        let Ok(symbolic) = SymbolicModel::new(model.get_program(), None, &false.into()) else {
+        let Ok(symbolic) =
+            SymbolicModel::new(model.get_program(), None, &CancellationToken::default())
+        else {
             return statistics.count_case("unsupported");
         };
         let mut covers = vec![0; model.get_description().covers.len()];
@@ -293,7 +297,7 @@ fn operations_agree_with_explicit_states() {
             symbolic.into(),
             &plan,
             1 << 30,
-            Arc::default(),
+            CancellationToken::default(),
             1,
         ));
         let harness = &mut Harness {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fleetcheck_codegen::compile_program;
-use fleetcheck_model::Model;
+use fleetcheck_model::{CancellationToken, Model};
 use fleetcheck_murphi::{LowerOptions, lower_model, parse_model};
 use fleetcheck_sets::{
     Plan, PlanRequest, Planner, PlannerOptions, Purpose, SetDecoder, SetEncoder, SetError,
@@ -14,7 +14,8 @@ fn compile_text(text: &str) -> (Arc<dyn Model>, Arc<SymbolicModel>) {
     let typed = parse_model("model.m", text, &[]).unwrap();
     let native =
         compile_program(lower_model(&typed, &LowerOptions::default()).unwrap(), 1).unwrap();
-    let symbolic = SymbolicModel::new(native.get_program(), None, &false.into()).unwrap();
+    let symbolic =
+        SymbolicModel::new(native.get_program(), None, &CancellationToken::default()).unwrap();
     (Arc::new(native), Arc::new(symbolic))
 }
 
@@ -164,7 +165,7 @@ fn a_node_larger_than_a_chunk_survives_collection_and_encoding() {
         model,
         &postcard::from_bytes(&plan).unwrap(),
         1 << 30,
-        Arc::default(),
+        CancellationToken::default(),
         1,
     ));
     let (context, mut state) = (&mut space.create_context(), [0]);

@@ -2,10 +2,11 @@
 //! and the bounds, so they may decide a verdict.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use fleetcheck_engine::Counterexample;
-use fleetcheck_model::{CycleQuery, Outcome, PropertyKind, Stage, StateCondition};
+use fleetcheck_model::{
+    CancellationToken, CycleQuery, Outcome, PropertyKind, Stage, StateCondition,
+};
 
 use crate::search_tree::SearchTree;
 use crate::stepper::{Ending, Stepper};
@@ -41,8 +42,8 @@ pub struct BoundedSearch {
 }
 
 impl BoundedSearch {
-    /// After `stop` is set, no outcome is valid.
-    pub fn new(problem: &Arc<WalkProblem>, bounds: SearchBounds, stop: Arc<AtomicBool>) -> Self {
+    /// After `stop` is cancelled, no outcome is valid.
+    pub fn new(problem: &Arc<WalkProblem>, bounds: SearchBounds, stop: CancellationToken) -> Self {
         let mut context = WalkContext::new(MEMORY_BYTES, 1, stop);
         context.max_evaluation_work = Some(MAX_EVALUATION_WORK);
         Self {

@@ -1,9 +1,10 @@
 //! What a simulation takes.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
-use fleetcheck_model::{DeadlockMode, FailureId, MemoryTracker, Model, memory_shares};
+use fleetcheck_model::{
+    CancellationToken, DeadlockMode, FailureId, MemoryTracker, Model, memory_shares,
+};
 use serde::{Deserialize, Serialize};
 
 /// The walks that share an archive, and that one thread runs in order.
@@ -71,7 +72,7 @@ pub struct WalkProblem {
 pub struct WalkContext {
     pub memory: Arc<dyn MemoryTracker>,
     /// While it is set, walks end with `EngineError::Aborted`.
-    pub stop: Arc<AtomicBool>,
+    pub stop: CancellationToken,
     /// If given, they also end so after an evaluation that needs this much work. See
     /// [`Expander::begin_budget`](fleetcheck_model::Expander::begin_budget).
     pub max_evaluation_work: Option<u64>,
@@ -79,7 +80,7 @@ pub struct WalkContext {
 
 impl WalkContext {
     /// The caches of `thread_count` threads get a share of `memory_limit`.
-    pub fn new(memory_limit: u64, thread_count: usize, stop: Arc<AtomicBool>) -> Self {
+    pub fn new(memory_limit: u64, thread_count: usize, stop: CancellationToken) -> Self {
         let memory = Arc::new(CacheBudget {
             limit: memory_shares::WALK_CACHES.compute_bytes(memory_limit),
             thread_count: thread_count as u64,

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use fleetcheck_engine::{
     Advance, EngineError, LedgerEntry, LedgerUpdate, MemoryLease, Outbox, Participant, Progress,
-    Resources, STACK_SIZE, StealReply, StopSignal, Summary, catch_panic, measure_anonymous_bytes,
+    Resources, STACK_SIZE, StealReply, Summary, catch_panic, measure_anonymous_bytes,
 };
+use fleetcheck_model::CancellationToken;
 use parking_lot::Mutex;
 
 use crate::agreement::{Agreement, Report, SliceReport, get_limit_after, keep_least_finding};
@@ -55,7 +56,7 @@ struct Member {
 
 pub struct Simulation {
     problem: Arc<WalkProblem>,
-    stop: Arc<StopSignal>,
+    stop: CancellationToken,
     memory_lease: Option<Arc<MemoryLease>>,
     member: Mutex<Member>,
     /// All walks of all members as of the last round, and the least finding so far.
@@ -65,9 +66,9 @@ pub struct Simulation {
 
 impl Simulation {
     pub fn new(problem: Arc<WalkProblem>, resources: Resources) -> Self {
-        let (stop, thread_count) = (Arc::<StopSignal>::default(), resources.thread_count);
+        let (stop, thread_count) = (CancellationToken::default(), resources.thread_count);
         (resources.memory_lease.iter()).for_each(|lease| lease.attach_search(&stop));
-        let context = WalkContext::new(resources.memory_limit, thread_count, stop.flag.clone());
+        let context = WalkContext::new(resources.memory_limit, thread_count, stop.clone());
         let statistics = WalkStatistics::new(problem.model.get_description());
         let member = Member {
             index: 0,

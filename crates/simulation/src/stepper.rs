@@ -1,12 +1,11 @@
 //! Fires rules and checks states on one thread. No result depends on the order of an expansion.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fleetcheck_engine::{Counterexample, EngineError, ViolationKind};
 use fleetcheck_model::{
-    DeadlockMode, Description, Expander, Expansion, FailureId, MemoryAccount, Outcome,
-    PropertyKind, Transition,
+    CancellationToken, DeadlockMode, Description, Expander, Expansion, FailureId, MemoryAccount,
+    Outcome, PropertyKind, Transition,
 };
 
 use crate::sequence::WalkBudget;
@@ -52,7 +51,7 @@ pub struct Stepper {
     pub total_work: u64,
     /// If given, it bounds each walk.
     pub budget: Option<WalkBudget>,
-    stop: Arc<AtomicBool>,
+    stop: CancellationToken,
     max_evaluation_work: Option<u64>,
     /// An evaluation has exceeded `max_evaluation_work`.
     is_aborted: bool,
@@ -61,7 +60,7 @@ pub struct Stepper {
 impl Stepper {
     pub fn new(problem: &Arc<WalkProblem>, context: &WalkContext) -> Self {
         let mut expander = problem.model.clone().create_expander();
-        expander.set_stop_flag(context.stop.clone());
+        expander.set_cancellation_token(context.stop.clone());
         expander.set_memory_account(MemoryAccount::new(&context.memory));
         (context.max_evaluation_work).inspect(|&work| expander.begin_budget(work));
         Self {
@@ -86,7 +85,7 @@ impl Stepper {
     /// No evaluation since the last call is valid unless this succeeds.
     #[inline]
     pub fn check_stop(&self) -> Result<(), EngineError> {
-        match self.is_aborted || self.stop.load(Relaxed) {
+        match self.is_aborted || self.stop.is_cancelled() {
             true => Err(EngineError::Aborted),
             false => Ok(()),
         }

@@ -20,7 +20,7 @@ pub enum Fault {
     CallDepth,
     /// Evaluation reached a construct that is not supported.
     Unsupported,
-    /// The stop flag is set, or the step limit or a budget is exceeded.
+    /// The cancellation token is set, or the step limit or a budget is exceeded.
     Stopped,
     /// Control flow: speculative evaluation needs a part of the state that is not yet known.
     UnknownInput,

@@ -1,6 +1,6 @@
 //! Sets the behaviour and the properties that the configuration names.
 
-use fleetcheck_frontend::StopFlag;
+use fleetcheck_model::CancellationToken;
 
 use crate::config::Config;
 use crate::levels::assign_level;
@@ -16,7 +16,7 @@ pub fn apply_config(
     specification: &mut Specification,
     config: &Config,
     formulas: &Formulas,
-    stop: &StopFlag,
+    stop: &CancellationToken,
 ) -> Result<()> {
     let get_formula = |name: &Name, greatest_level| -> Result<Expr> {
         let mut formula = formulas[&name.text].clone();
@@ -47,7 +47,7 @@ pub fn apply_config(
             .map(|name| get_formula(name, greatest_level))
             .transpose()
     };
-    let interpreter = &Interpreter::with_stop_flag(specification, stop.clone());
+    let interpreter = &Interpreter::with_cancellation_token(specification, stop.clone());
     let mut decomposer = Decomposer::new(specification, interpreter);
     let only_checks_assumptions = specification.variables.is_empty()
         && config.list_formula_names().count()

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use fleetcheck_frontend::{Environment, StopFlag};
+use fleetcheck_frontend::Environment;
+use fleetcheck_model::CancellationToken;
 
 use crate::levels::assign_level;
 use crate::limits::{EXPANSION_LIMIT, grow_stack};
@@ -40,12 +41,12 @@ pub(crate) fn bind_environment(specification: &mut Specification, environment: &
 pub(crate) fn collect_environment_names<'a>(
     specification: &Specification,
     roots: impl Iterator<Item = &'a Expr>,
-    stop: &StopFlag,
+    stop: &CancellationToken,
 ) -> Result<BTreeSet<String>> {
     let environment_ids = list_environment_ids(specification);
     let mut analysis = Analysis {
         definitions: &specification.definitions,
-        interpreter: Interpreter::with_stop_flag(specification, stop.clone()),
+        interpreter: Interpreter::with_cancellation_token(specification, stop.clone()),
         summaries: (environment_ids.iter().map(|&id| (id, Ok(Exposure::Record)))).collect(),
         environment_ids,
         scopes: Vec::new(),

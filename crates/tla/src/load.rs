@@ -6,9 +6,8 @@ mod recursive_functions;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use fleetcheck_frontend::{
-    Environment, JavaOperator, SourceExcerpt, Sources, StopFlag, render_diagnostic,
-};
+use fleetcheck_frontend::{Environment, JavaOperator, SourceExcerpt, Sources, render_diagnostic};
+use fleetcheck_model::CancellationToken;
 use itertools::Itertools;
 
 use self::compositions::mark_kept_variables;
@@ -73,7 +72,7 @@ pub fn load_specification(
     config: SourceFile,
     inputs: &Inputs,
     find_module: &mut ModuleFinder,
-    stop: &StopFlag,
+    stop: &CancellationToken,
 ) -> std::result::Result<Specification, TlaError> {
     read_files(vec![root, config], |specification| {
         fill_specification(specification, inputs, find_module, stop)
@@ -83,7 +82,7 @@ pub fn load_specification(
 /// As [`load_specification`], with the modules of `sources`.
 pub(crate) fn load_sources(
     sources: &Sources,
-    stop: &StopFlag,
+    stop: &CancellationToken,
 ) -> std::result::Result<Specification, TlaError> {
     read_sources(sources, |specification, inputs, find_module| {
         fill_specification(specification, inputs, find_module, stop)
@@ -105,7 +104,7 @@ pub fn read_constants(
 /// Lists the environment variables that `sources` can read through `IOEnv`.
 pub fn list_environment_names(
     sources: &Sources,
-    stop: &StopFlag,
+    stop: &CancellationToken,
 ) -> std::result::Result<BTreeSet<String>, TlaError> {
     if !sources.modules.iter().any(|it| it.text.contains("IOEnv"))
         && !sources.text.contains("IOEnv")
@@ -189,7 +188,7 @@ pub fn load_files(
         read_input(config)?,
         &Inputs::default(),
         find_module,
-        &StopFlag::default(),
+        &CancellationToken::default(),
     )
 }
 
@@ -257,7 +256,7 @@ fn fill_specification(
     specification: &mut Specification,
     inputs: &Inputs,
     find_module: &mut ModuleFinder,
-    stop: &StopFlag,
+    stop: &CancellationToken,
 ) -> Result<Specification> {
     let (config, mut formulas) = resolve_specification(specification, inputs, find_module)?;
     bind_environment(specification, &inputs.environment);

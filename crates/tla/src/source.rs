@@ -29,7 +29,7 @@ pub enum ErrorKind {
     AssertionFailed,
     /// An `ASSUME` is false.
     AssumptionFailed,
-    /// The recursion limit was reached, or the stop flag was set.
+    /// The recursion limit was reached, or the cancellation token was set.
     Exhausted,
 }
 

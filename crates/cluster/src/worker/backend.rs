@@ -1,10 +1,9 @@
 //! Creates the engine for a run, and owns the run's directory.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use fleetcheck_engine::{MemoryLease, Participant, Resources, Summary};
-use fleetcheck_job::{Execution, Job, JobError, RunResult};
+use fleetcheck_job::{CancellationToken, Execution, Job, JobError, RunResult};
 use fleetcheck_protocol::message::{Outcome, encode_message};
 use fleetcheck_protocol::{Backend, RunId, Search};
 
@@ -50,7 +49,7 @@ impl Backend for EngineBackend {
         &self,
         run: RunId,
         spec: &[u8],
-        stop: &Arc<AtomicBool>,
+        stop: &CancellationToken,
     ) -> Result<Arc<dyn Search>, Outcome> {
         let mut spec = decode_spec(spec)?;
         // The compiler uses the thread count too.

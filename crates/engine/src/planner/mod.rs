@@ -2,11 +2,11 @@
 
 mod task;
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use fleetcheck_model::memory_shares;
+use fleetcheck_model::{CancellationToken, memory_shares};
 use fleetcheck_sets::{Plan, PlanRequest, Planner, PlannerOptions, Purpose};
 
 use self::task::BackgroundTask;
@@ -89,7 +89,7 @@ impl MemberPlanner {
             };
             let start = Instant::now();
             let task = self.spawn_task(search, member, Purpose::Screening)?;
-            let result = task.wait_for_result(timeout, &self.compiled.stop.flag)?;
+            let result = task.wait_for_result(timeout, &self.compiled.stop)?;
             let elapsed = start.elapsed();
             self.screening = Some(match result {
                 Some(proposal) => Screening::Finished(PlanReport::new(proposal, elapsed)),
@@ -124,7 +124,7 @@ impl MemberPlanner {
             if !preparation.has_started() && self.budget.get_free_bytes() < factory.min_free_bytes {
                 return Ok(false);
             }
-            (self.budget.lease).attach_optional_work(&preparation.get_cancellation_flag());
+            (self.budget.lease).attach_optional_work(&preparation.get_cancellation_token());
         }
         preparation.set_budget(compiled, budget);
         if thread_count == 1 {
@@ -146,7 +146,7 @@ impl MemberPlanner {
             None => None,
             Some(Screening::Finished(report)) => Some(report),
             Some(Screening::Running(task, elapsed)) => {
-                let result = task.wait_for_result(Duration::ZERO, &self.compiled.stop.flag)?;
+                let result = task.wait_for_result(Duration::ZERO, &self.compiled.stop)?;
                 self.screening = result.is_none().then(|| Screening::Running(task, elapsed));
                 result.map(|proposal| PlanReport::new(proposal, elapsed))
             }
@@ -178,7 +178,7 @@ impl MemberPlanner {
         };
         let start = Instant::now();
         let task = self.spawn_task(search, member, purpose)?;
-        let result = task.wait_for_result(timeout, &self.compiled.stop.flag)?;
+        let result = task.wait_for_result(timeout, &self.compiled.stop)?;
         Ok(PlanReport::new(result.flatten(), start.elapsed()))
     }
 
@@ -202,7 +202,7 @@ impl MemberPlanner {
         };
         let sequence = search.ledger.strategy.sequence;
         let lease = Arc::downgrade(&self.budget.lease);
-        BackgroundTask::spawn(move |stop: &Arc<AtomicBool>| {
+        BackgroundTask::spawn(move |stop: &CancellationToken| {
             lease
                 .upgrade()
                 .inspect(|lease| lease.attach_optional_work(stop));

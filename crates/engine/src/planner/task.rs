@@ -1,28 +1,28 @@
 //! A computation on a thread of its own, for which its owner need not wait.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
+
+use fleetcheck_model::CancellationToken;
 
 use crate::error::describe_error;
 use crate::{EngineError, STACK_SIZE, catch_panic};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-/// Dropping it sets the stop flag of the computation, and does not wait for the thread.
+/// Dropping it cancels the computation, and does not wait for the thread.
 pub struct BackgroundTask<T> {
     receiver: Receiver<Result<T, EngineError>>,
-    stop: Arc<AtomicBool>,
+    stop: CancellationToken,
 }
 
 impl<T: Send + 'static> BackgroundTask<T> {
-    /// Starts `compute`, which receives its stop flag.
+    /// Starts `compute`, which receives its cancellation token.
     pub fn spawn(
-        compute: impl FnOnce(&Arc<AtomicBool>) -> Result<T, EngineError> + Send + 'static,
+        compute: impl FnOnce(&CancellationToken) -> Result<T, EngineError> + Send + 'static,
     ) -> Result<Self, EngineError> {
-        let ((sender, receiver), stop) = (mpsc::channel(), Arc::<AtomicBool>::default());
-        let thread_stop = Arc::clone(&stop);
+        let ((sender, receiver), stop) = (mpsc::channel(), CancellationToken::default());
+        let thread_stop = stop.clone();
         (std::thread::Builder::new().stack_size(STACK_SIZE))
             .spawn(move || sender.send(catch_panic(|| compute(&thread_stop))).ok())
             .map_err(describe_error("cannot start the thread of the planner"))?;
@@ -33,7 +33,7 @@ impl<T: Send + 'static> BackgroundTask<T> {
     pub fn wait_for_result(
         &self,
         timeout: Duration,
-        abort: &AtomicBool,
+        abort: &CancellationToken,
     ) -> Result<Option<T>, EngineError> {
         let start = Instant::now();
         loop {
@@ -46,7 +46,7 @@ impl<T: Send + 'static> BackgroundTask<T> {
                     return Err(EngineError::Internal(message.into()));
                 }
                 Err(_) if remaining <= POLL_INTERVAL => return Ok(None),
-                Err(_) if abort.load(Relaxed) => return Err(EngineError::Aborted),
+                Err(_) if abort.is_cancelled() => return Err(EngineError::Aborted),
                 Err(_) => {}
             }
         }
@@ -55,7 +55,7 @@ impl<T: Send + 'static> BackgroundTask<T> {
 
 impl<T> Drop for BackgroundTask<T> {
     fn drop(&mut self) {
-        self.stop.store(true, Relaxed);
+        self.stop.cancel();
     }
 }
 
@@ -67,7 +67,11 @@ mod tests {
     fn a_wait_ends_with_the_result_the_timeout_or_an_abort() {
         let (sender, receiver) = mpsc::channel();
         let task = BackgroundTask::spawn(move |_| Ok(receiver.recv().unwrap())).unwrap();
-        let wait_for_result = |timeout, abort: bool| task.wait_for_result(timeout, &abort.into());
+        let wait_for_result = |timeout, is_aborted| {
+            let abort = CancellationToken::default();
+            abort.set_aborted(is_aborted);
+            task.wait_for_result(timeout, &abort)
+        };
         assert!(matches!(wait_for_result(Duration::ZERO, false), Ok(None)));
         assert!(matches!(
             wait_for_result(Duration::MAX, true),
@@ -78,12 +82,12 @@ mod tests {
     }
 
     #[test]
-    fn dropping_a_task_sets_its_stop_flag() {
-        let task = BackgroundTask::spawn(|stop| Ok(Arc::clone(stop))).unwrap();
-        let stop = task.wait_for_result(Duration::MAX, &false.into());
+    fn dropping_a_task_cancels_its_token() {
+        let task = BackgroundTask::spawn(|stop| Ok(stop.clone())).unwrap();
+        let stop = task.wait_for_result(Duration::MAX, &CancellationToken::default());
         let stop = stop.unwrap().unwrap();
-        assert!(!stop.load(Relaxed));
+        assert!(!stop.is_cancelled());
         drop(task);
-        assert!(stop.load(Relaxed));
+        assert!(stop.is_cancelled());
     }
 }

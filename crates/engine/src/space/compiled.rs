@@ -1,11 +1,12 @@
 //! What both state spaces need of a problem: its native code for single states.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use fleetcheck_model::{
-    Canonicalizer, Description, Expander, MemoryAccount, MemoryTracker, PropertyKind,
+    CancellationToken, Canonicalizer, Description, Expander, MemoryAccount, MemoryTracker,
+    PropertyKind,
 };
 use fleetcheck_sets::SymbolicModel;
 use parking_lot::Mutex;
@@ -15,7 +16,6 @@ use super::preparation::SetPreparation;
 use crate::search::findings::Priority;
 use crate::search::ledger::Ledger;
 use crate::search::weight::Weight;
-use crate::stop::StopSignal;
 use crate::{EngineError, Problem, Reduction, Strategy, ViolationKind};
 
 pub struct CompiledProblem {
@@ -24,7 +24,7 @@ pub struct CompiledProblem {
     /// A hash of the run's identity, which covers the build, and of the compiled program. Members,
     /// checkpoints and logged levels with another one are not used.
     pub fingerprint: u64,
-    pub stop: Arc<StopSignal>,
+    pub stop: CancellationToken,
     /// The threads of this member that a screening occupies, and that the search leaves idle.
     pub screening_thread_count: Arc<AtomicUsize>,
     pub memory: Arc<dyn MemoryTracker>,
@@ -48,9 +48,9 @@ impl CompiledProblem {
     ) -> Result<Self, EngineError> {
         let symmetry = problem.symmetry.as_ref();
         let canonicalizer = symmetry.map(|group| group.create_canonicalizer());
-        let stop = Arc::<StopSignal>::default();
+        let stop = CancellationToken::default();
         let canonicalizer = canonicalizer.transpose()?.map(|mut canonicalizer| {
-            canonicalizer.set_stop_flag(Arc::clone(&stop.flag));
+            canonicalizer.set_cancellation_token(stop.clone());
             Arc::<dyn Canonicalizer>::from(canonicalizer)
         });
         Ok(Self {
@@ -62,7 +62,7 @@ impl CompiledProblem {
                     Reduction::Stubborn(sets) => Some(Arc::clone(sets)),
                     Reduction::None | Reduction::Closure => None,
                 },
-                stop: Arc::clone(&stop.flag),
+                stop: stop.clone(),
                 planted_fault: problem.hooks.get_liveness_fault(),
             },
             round_orbit_count: Arc::default(),
@@ -88,7 +88,7 @@ impl CompiledProblem {
             problem,
             canonicalizer: self.canonicalizer.clone(),
             fingerprint: self.fingerprint,
-            stop: Arc::clone(&self.stop),
+            stop: self.stop.clone(),
             screening_thread_count: Arc::clone(&self.screening_thread_count),
             memory: Arc::clone(&self.memory),
             round_orbit_count: Arc::clone(&self.round_orbit_count),
@@ -126,8 +126,9 @@ impl CompiledProblem {
     pub fn get_symbolic_model(&self) -> Result<Option<Arc<SymbolicModel>>, EngineError> {
         let cached = &mut *self.symbolic_model.lock();
         if cached.is_none() {
-            let translate = || self.problem.create_symbolic_model(&self.stop.flag);
-            let model = (self.stop.compute_without_stop(translate)).ok_or(EngineError::Aborted)?;
+            let translate = || self.problem.create_symbolic_model(&self.stop);
+            let model =
+                (self.stop.compute_without_cancellation(translate)).ok_or(EngineError::Aborted)?;
             *cached = Some(model.map(Arc::new));
         }
         Ok(cached.clone().and_then(Result::ok))
@@ -138,7 +139,7 @@ impl CompiledProblem {
         match self.problem.may_use_sets() {
             true if self.problem.set_model.is_some() => self.preparation.get_outcome()?.err(),
             true => self.symbolic_model.try_lock()?.clone()?.err(),
-            false => self.problem.create_symbolic_model(&self.stop.flag).err(),
+            false => self.problem.create_symbolic_model(&self.stop).err(),
         }
     }
 
@@ -149,14 +150,14 @@ impl CompiledProblem {
 
     pub fn create_expander(&self) -> Box<dyn Expander> {
         let mut expander = Arc::clone(&self.problem.model).create_expander();
-        expander.set_stop_flag(Arc::clone(&self.stop.flag));
+        expander.set_cancellation_token(self.stop.clone());
         expander.set_memory_account(MemoryAccount::new(&self.memory));
         expander
     }
 
     #[inline]
     pub fn check_abort(&self) -> Result<(), EngineError> {
-        match self.stop.flag.load(Relaxed) {
+        match self.stop.is_cancelled() {
             true => Err(EngineError::Aborted),
             false => Ok(()),
         }

@@ -1,10 +1,9 @@
 //! Prepares the separate model of a search on sets on its own thread, beside the flat search.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use fleetcheck_model::Throttle;
+use fleetcheck_model::{CancellationToken, Throttle};
 use parking_lot::Mutex;
 
 use super::CompiledProblem;
@@ -22,10 +21,10 @@ pub struct SetPreparation {
 #[derive(Default)]
 struct Shared {
     start: OnceLock<()>,
-    cancellation: Arc<AtomicBool>,
+    cancellation: CancellationToken,
     is_cancellation_forbidden: Mutex<bool>,
     throttle: Arc<Throttle>,
-    stop: Arc<AtomicBool>,
+    stop: CancellationToken,
     outcome: OnceLock<Result<Prepared, String>>,
 }
 
@@ -67,9 +66,9 @@ impl SetPreparation {
         self.get_attempt().start.get().is_some()
     }
 
-    /// Returns the flag that ends an unfinished preparation, unless it is [required](Self::require_outcome).
-    pub fn get_cancellation_flag(&self) -> Arc<AtomicBool> {
-        Arc::clone(&self.get_attempt().cancellation)
+    /// Returns the token that ends an unfinished preparation, unless it is [required](Self::require_outcome).
+    pub fn get_cancellation_token(&self) -> CancellationToken {
+        self.get_attempt().cancellation.clone()
     }
 
     /// Rules out a cancellation. After an earlier one, the next [`Self::set_budget`] starts again.
@@ -98,7 +97,9 @@ impl SetPreparation {
 impl Drop for SetPreparation {
     fn drop(&mut self) {
         let attempt = self.attempt.get_mut();
-        (attempt.stop).store(attempt.outcome.get().is_none(), Relaxed);
+        if attempt.outcome.get().is_none() {
+            attempt.stop.cancel();
+        }
         attempt.throttle.set_budget(Duration::MAX);
     }
 }
@@ -116,8 +117,8 @@ impl Shared {
         while self.outcome.get().is_none() {
             std::thread::sleep(CANCELLATION_INTERVAL);
             let is_forbidden = self.is_cancellation_forbidden.lock();
-            if !*is_forbidden && self.cancellation.load(Relaxed) {
-                self.stop.store(true, Relaxed);
+            if !*is_forbidden && self.cancellation.is_cancelled() {
+                self.stop.cancel();
                 self.throttle.set_budget(Duration::MAX);
             }
         }
@@ -126,7 +127,7 @@ impl Shared {
     /// Returns false if the attempt is already cancelled.
     fn forbid_cancellation(&self) -> bool {
         let is_forbidden = &mut *self.is_cancellation_forbidden.lock();
-        *is_forbidden |= !self.stop.load(Relaxed);
+        *is_forbidden |= !self.stop.is_cancelled();
         *is_forbidden
     }
 
@@ -173,11 +174,11 @@ mod tests {
         let attempt = preparation.get_attempt();
         std::thread::scope(|scope| {
             scope.spawn(|| attempt.forward_cancellation());
-            preparation.get_cancellation_flag().store(true, Relaxed);
+            preparation.get_cancellation_token().cancel();
             attempt.throttle.wait_for_budget();
             attempt.finish(Err("stopped".to_owned()));
         });
-        assert!(attempt.stop.load(Relaxed));
+        assert!(attempt.stop.is_cancelled());
         assert!(matches!(preparation.get_outcome(), Some(Err(it)) if it.contains("memory limit")));
         preparation.require_outcome();
         assert!(preparation.get_outcome().is_none());

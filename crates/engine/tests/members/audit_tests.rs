@@ -1,10 +1,10 @@
 //! What an audit keeps when its epoch ends.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use fleetcheck_engine::{EngineError, Participant, Problem, Summary, Tuning};
-use fleetcheck_model::{Canonicalizer, CompileError, ScalarsetLayout, Symmetry};
+use fleetcheck_model::{CancellationToken, Canonicalizer, CompileError, ScalarsetLayout, Symmetry};
 use fleetcheck_testkit::members::models::create_problem;
 use fleetcheck_testkit::members::{Cluster, search_alone};
 
@@ -27,7 +27,7 @@ struct CountingSymmetry(Arc<dyn Symmetry>, Arc<OrbitCalls>);
 struct CountingCanonicalizer {
     inner: Box<dyn Canonicalizer>,
     calls: Arc<OrbitCalls>,
-    stop: Arc<AtomicBool>,
+    stop: CancellationToken,
 }
 
 impl Symmetry for CountingSymmetry {
@@ -43,13 +43,13 @@ impl Symmetry for CountingSymmetry {
         Ok(Box::new(CountingCanonicalizer {
             inner: self.0.create_canonicalizer()?,
             calls: Arc::clone(&self.1),
-            stop: Arc::default(),
+            stop: CancellationToken::default(),
         }))
     }
 }
 
 impl Canonicalizer for CountingCanonicalizer {
-    fn set_stop_flag(&mut self, stop: Arc<AtomicBool>) {
+    fn set_cancellation_token(&mut self, stop: CancellationToken) {
         self.stop = stop;
     }
 
@@ -59,7 +59,7 @@ impl Canonicalizer for CountingCanonicalizer {
 
     fn count_orbit(&self, state: &[u64]) -> u128 {
         if self.calls.count.fetch_add(1, Relaxed) + 1 == self.calls.stopping_number.load(Relaxed) {
-            self.stop.store(true, Relaxed);
+            self.stop.set_aborted(true);
             return 0;
         }
         self.inner.count_orbit(state)

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use fleetcheck_engine::{DeadlockMode, MemoryPool};
 use fleetcheck_job::{
-    ReplayLimits, ReplayReport, ReplayStatus, Schedule, SourceFile, StopFlag,
+    CancellationToken, ReplayLimits, ReplayReport, ReplayStatus, Schedule, SourceFile,
     get_default_memory_limit, replay_schedule,
 };
 
@@ -86,7 +86,7 @@ pub fn run_replay(arguments: &ReplayArguments) -> Result<ExitStatus> {
     let limits = ReplayLimits {
         state_limit: arguments.state_limit,
         data_directory: (arguments.data_dir.clone()).or_else(|| get_default_data_directory().ok()),
-        stop: StopCondition::new(None)?.get_flag(),
+        stop: StopCondition::new(None)?.get_token(),
     };
     let mut report = replay_schedule(&spec, &schedule, &limits)?;
     if let Some(config) = &spec.config
@@ -119,7 +119,7 @@ fn load_schedule(path: &Path, memory_limit: u64) -> Result<Option<Schedule>> {
     let Some(text) = read_schedule_file(path, memory_limit)? else {
         return Ok(None);
     };
-    let stop = StopFlag::default();
+    let stop = CancellationToken::default();
     let lease = MemoryPool::new(memory_limit).create_lease(memory_limit, &stop);
     match Schedule::parse_json_until(text.as_bytes(), &stop) {
         Err(_) if lease.describe_exhaustion().is_some() => Ok(None),

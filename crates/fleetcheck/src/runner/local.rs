@@ -27,14 +27,14 @@ pub fn search_locally(
     directory: &RunDirectory,
     stop: &StopCondition,
 ) -> Result<Attempt> {
-    let (options, stop_flag) = (&spec.options, stop.create_run_flag());
+    let (options, run_token) = (&spec.options, stop.create_run_token());
     let memory_limit = (options.memory_limit).unwrap_or_else(get_default_memory_limit);
-    let memory_lease = MemoryPool::new(memory_limit).create_lease(memory_limit, &stop_flag);
+    let memory_lease = MemoryPool::new(memory_limit).create_lease(memory_limit, &run_token);
     let describe_stop = || {
         let reason = stop.get_reason().map(|reason| reason.to_string());
         (memory_lease.describe_exhaustion().or(reason)).unwrap_or_default()
     };
-    let job = match fleetcheck_job::prepare_until(spec, &stop_flag) {
+    let job = match fleetcheck_job::prepare_until(spec, &run_token) {
         Err(JobError::Stopped) => {
             let result = RunResult::create_incomplete(spec, &[], describe_stop());
             let early_violation = spec.adjustments.early_violation.as_ref();

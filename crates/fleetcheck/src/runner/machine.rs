@@ -32,7 +32,7 @@ pub fn execute_on_machine(
         None => search_with_restarts(&mut submission.spec, data_directory, &directory, stop),
         Some(count) => search_on_local_cluster(&submission, count, &directory, stop),
     };
-    let log = &LocalLog::new(data_directory).with_stop_flag(stop.get_flag());
+    let log = &LocalLog::new(data_directory).with_cancellation_token(stop.get_token());
     let add_elapsed_time = |result| RunResult {
         elapsed_seconds: start_time.elapsed().as_secs_f64(),
         ..result

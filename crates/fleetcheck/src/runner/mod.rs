@@ -9,7 +9,6 @@ mod saved;
 mod stop;
 
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -94,13 +93,13 @@ impl Runner {
 /// `stop` or the memory limit ends the check, it returns `None`: the run meets the same cause and
 /// reports it.
 pub fn validate_input(spec: &RunSpec, stop: &StopCondition) -> Result<Option<usize>> {
-    if stop.get_flag().load(Relaxed) {
+    if stop.get_token().is_cancelled() {
         return Ok(None);
     }
-    let stop_flag = stop.create_run_flag();
+    let run_token = stop.create_run_token();
     let memory_limit = (spec.options.memory_limit).unwrap_or_else(get_default_memory_limit);
-    let _lease = MemoryPool::new(memory_limit).create_lease(memory_limit, &stop_flag);
-    match fleetcheck_job::validate_until(spec, &stop_flag) {
+    let _lease = MemoryPool::new(memory_limit).create_lease(memory_limit, &run_token);
+    match fleetcheck_job::validate_until(spec, &run_token) {
         Err(JobError::Stopped) => Ok(None),
         result => Ok(Some(result?)),
     }
@@ -115,7 +114,7 @@ fn prepare_data_directory(log: &LogArguments, stop: &StopCondition) -> Result<Pa
         ))
     })?;
     // An unusable log would otherwise be found only when the search has finished.
-    match (LocalLog::new(&directory).with_stop_flag(stop.get_flag())).list_runs(1) {
+    match (LocalLog::new(&directory).with_cancellation_token(stop.get_token())).list_runs(1) {
         Err(error) if stop.get_reason().is_none() => Err(mark_invalid(error)),
         _ => Ok(directory),
     }

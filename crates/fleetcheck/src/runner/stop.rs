@@ -5,12 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use fleetcheck_job::StopFlag;
+use fleetcheck_job::CancellationToken;
 use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
 
 use crate::exit::ExitStatus;
-
-const FORWARDING_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone)]
 pub struct StopCondition {
@@ -18,8 +17,8 @@ pub struct StopCondition {
     deadline: Option<Instant>,
     /// The end of the time slice of a run that continues later.
     slice_end: Option<Instant>,
-    /// Set by a signal, and at the deadline.
-    flag: StopFlag,
+    /// Cancelled by a signal, and at the deadline.
+    token: CancellationToken,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,24 +37,25 @@ impl StopCondition {
         let is_interrupted = Arc::new(AtomicBool::new(false));
         let status = ExitStatus::Incomplete as i32;
         signal_hook::flag::register_conditional_shutdown(SIGINT, status, is_interrupted.clone())?;
-        let flag = StopFlag::default();
+        let token = CancellationToken::default();
         for signal in [SIGINT, SIGTERM] {
             signal_hook::flag::register(signal, is_interrupted.clone())?;
-            signal_hook::flag::register(signal, flag.clone())?;
         }
+        let (mut signals, signal_token) = (Signals::new([SIGINT, SIGTERM])?, token.clone());
+        std::thread::spawn(move || signals.forever().for_each(|_| signal_token.cancel()));
         let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
         if let Some(timeout) = timeout {
-            let flag = flag.clone();
+            let token = token.clone();
             std::thread::spawn(move || {
                 std::thread::sleep(timeout);
-                flag.store(true, Ordering::Relaxed);
+                token.cancel();
             });
         }
         Ok(Self {
             is_interrupted,
             deadline,
             slice_end: None,
-            flag,
+            token,
         })
     }
 
@@ -70,26 +70,18 @@ impl StopCondition {
     /// Whether the caller continues a run that ends as incomplete now.
     pub fn will_resume(&self) -> bool {
         self.slice_end.is_some()
-            && !self.flag.load(Ordering::Relaxed)
+            && !self.token.is_cancelled()
             && (self.get_reason()).is_none_or(|reason| reason == StopReason::TimeSlice)
     }
 
-    /// Returns a flag that is set by a signal and at the deadline.
-    pub fn get_flag(&self) -> StopFlag {
-        self.flag.clone()
+    /// Returns a token that is cancelled by a signal and at the deadline.
+    pub fn get_token(&self) -> CancellationToken {
+        self.token.clone()
     }
 
-    /// Returns a flag that follows [`Self::get_flag`], and that one run may set for itself.
-    pub fn create_run_flag(&self) -> StopFlag {
-        let (flag, run_flag) = (self.get_flag(), StopFlag::default());
-        let weak_flag = Arc::downgrade(&run_flag);
-        std::thread::spawn(move || {
-            while let Some(run_flag) = weak_flag.upgrade() {
-                run_flag.fetch_or(flag.load(Ordering::Relaxed), Ordering::Relaxed);
-                std::thread::sleep(FORWARDING_INTERVAL);
-            }
-        });
-        run_flag
+    /// Returns a token that follows [`Self::get_token`], and that one run may cancel for itself.
+    pub fn create_run_token(&self) -> CancellationToken {
+        self.token.create_child()
     }
 
     pub fn get_reason(&self) -> Option<StopReason> {

@@ -16,10 +16,11 @@ mod tape;
 use std::collections::BTreeSet;
 use std::io::Read;
 
+use fleetcheck_model::CancellationToken;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::{Binding, Interpreter, StopFlag};
+use crate::{Binding, Interpreter};
 use batch::{Batch, create_chunks};
 use event::{Names, PARTIAL_OBJECT_ADVICE};
 use lines::{LineReader, ParsedLine};
@@ -112,7 +113,7 @@ pub(crate) fn validate_log(
     interpreter: &impl Interpreter,
     log: &mut dyn Read,
     options: &ValidationOptions,
-    stop: &StopFlag,
+    stop: &CancellationToken,
 ) -> Result<ValidationReport, ValidationError> {
     let names = Names::new(interpreter, options.allows_partial_objects);
     let mut shown_keys = ShownKeys::new(interpreter.get_outline());

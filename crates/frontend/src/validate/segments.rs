@@ -5,8 +5,8 @@
 //! not end, so the first wrong guess cancels the unfinished chunks.
 
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::Relaxed;
 
+use fleetcheck_model::CancellationToken;
 use rayon::prelude::*;
 
 use super::Candidate;
@@ -14,15 +14,15 @@ use super::batch::Batch;
 use super::event::Event;
 use super::monitor::Monitor;
 use super::prediction::Predictor;
-use crate::{Interpreter, StopFlag};
+use crate::Interpreter;
 
-/// As [`Monitor::apply_events`], for all events of `batch`. `stop` is the flag of `interpreter`.
+/// As [`Monitor::apply_events`], for all events of `batch`. `stop` is the token of `interpreter`.
 pub(super) fn apply_batch<I: Interpreter>(
     interpreter: &I,
     monitor: &mut Monitor<I>,
     predictor: &mut Predictor,
     batch: &Batch,
-    stop: &StopFlag,
+    stop: &CancellationToken,
 ) -> Result<(), (usize, Vec<Candidate>)> {
     let variable_count = interpreter.get_outline().variables.len();
     let predict_state = |predictor: &Predictor, event: &Event| {
@@ -55,9 +55,9 @@ pub(super) fn apply_batch<I: Interpreter>(
     let get_start = |chunk: usize| starts[chunk].get_or_init(|| guess_start(chunk)).as_ref();
     let get_end = |chunk: usize| {
         let apply_chunk = || {
-            let start = get_start(chunk).filter(|_| !stop.load(Relaxed))?;
+            let start = get_start(chunk).filter(|_| !stop.is_cancelled())?;
             let events = batch.list_events(chunk..chunk + 1).map(|(_, event)| event);
-            (monitor.apply_from(start.clone(), events)).filter(|_| !stop.load(Relaxed))
+            (monitor.apply_from(start.clone(), events)).filter(|_| !stop.is_cancelled())
         };
         ends[chunk].get_or_init(apply_chunk).as_ref()
     };
@@ -79,9 +79,9 @@ pub(super) fn apply_batch<I: Interpreter>(
                 break;
             }
         }
-        stop.store(true, Relaxed);
+        stop.set_aborted(true);
     });
-    stop.store(false, Relaxed);
+    stop.set_aborted(false);
     for (chunk, (end, start)) in ends.into_iter().zip(starts).enumerate() {
         let outcome = (end.into_inner().flatten()).zip(start.into_inner().flatten());
         match outcome {

@@ -1,6 +1,6 @@
 //! Compares a compiled model with the reference interpreter on states that a search reaches.
 
-mod watchdog;
+mod cancellable_oracle;
 
 use std::collections::{BTreeSet, HashMap};
 use std::fmt::Debug;
@@ -9,11 +9,11 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use fleetcheck_frontend::{StateFacts, Value};
-use fleetcheck_model::{Expander, Expansion, Fairness, Oracle, PropertyKind};
+use fleetcheck_model::{CancellationToken, Expander, Expansion, Fairness, Oracle, PropertyKind};
 use itertools::Itertools;
 use rustix::time::{ClockId, clock_gettime};
 
-use self::watchdog::Watchdog;
+pub(crate) use self::cancellable_oracle::CancellableOracle;
 use crate::compilation::compile::Compiled;
 use crate::compilation::language::{BoxedOracle, LoadedModel};
 
@@ -31,8 +31,9 @@ const MIN_INTERPRETER_TIMEOUT: Duration = Duration::from_secs(1);
 const INTERPRETER_TIMEOUT_DIVISOR: u32 = 50;
 
 self_cell::self_cell!(
-    /// An interpreter with the stop flag of a [`Watchdog`].
-    struct WatchedInterpreter {
+    /// An interpreter whose evaluations have a timeout. It memoizes nothing, so it can be exponentially
+    /// slower than compiled code.
+    struct TimedInterpreter {
         owner: Arc<LoadedModel>,
         #[covariant]
         dependent: BoxedOracle,
@@ -41,8 +42,8 @@ self_cell::self_cell!(
 
 pub(crate) struct Comparison {
     model: Arc<LoadedModel>,
-    interpreter: WatchedInterpreter,
-    watchdog: Arc<Watchdog>,
+    interpreter: TimedInterpreter,
+    interpreter_stop: CancellationToken,
     compiled: Arc<Compiled>,
     checks_liveness: bool,
     /// Created on first use.
@@ -92,12 +93,12 @@ impl Oracle for Comparison {
 
 impl Comparison {
     pub fn new(model: Arc<LoadedModel>, compiled: Arc<Compiled>, checks_liveness: bool) -> Self {
-        let watchdog = Watchdog::new(model.get_stop_flag().clone());
+        let interpreter_stop = model.get_cancellation_token().create_child();
         Self {
-            interpreter: WatchedInterpreter::new(model.clone(), |model| {
-                model.get_source().create_interpreter(&watchdog.flag)
+            interpreter: TimedInterpreter::new(model.clone(), |model| {
+                model.get_source().create_interpreter(&interpreter_stop)
             }),
-            watchdog,
+            interpreter_stop,
             model,
             compiled,
             checks_liveness,
@@ -132,12 +133,14 @@ impl Comparison {
         let values = self.compiled.encoding.decode_state(state);
         let timeout =
             MIN_INTERPRETER_TIMEOUT.max(self.start_time.elapsed() / INTERPRETER_TIMEOUT_DIVISOR);
-        let inspection = self.watchdog.run_evaluation(timeout, || {
+        let inspection = self.interpreter_stop.run_with_timeout(timeout, || {
             (self.interpreter.borrow_dependent()).inspect_state(&values, self.checks_liveness)
         });
-        let result = match inspection.unwrap_or(Ok(None)) {
-            Ok(Some(facts)) => self.compare_facts(actual, facts),
-            result => result.map(drop),
+        let result = match inspection {
+            Err(_) | Ok((_, true)) => Ok(()),
+            _ if self.interpreter_stop.is_cancelled() => Ok(()),
+            Ok((Ok(Some(facts)), _)) => self.compare_facts(actual, facts),
+            Ok((result, _)) => result.map(drop),
         };
         result.map_err(|difference| {
             let state = self.format_values(&values);

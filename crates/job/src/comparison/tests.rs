@@ -1,7 +1,8 @@
 //! Compares the code of one model with the interpreter of an edited one.
 
 use fleetcheck_engine::{Engine, Resources, Space, run_alone};
-use fleetcheck_frontend::{SourceFile, StopFlag};
+use fleetcheck_frontend::SourceFile;
+use fleetcheck_model::CancellationToken;
 
 use super::*;
 use crate::{RunSpec, prepare};
@@ -35,7 +36,7 @@ fn create_spec(text: &str) -> RunSpec {
 /// Compares the code of `compiled_text` with the interpreter of `source_text`.
 fn compare_start_state(compiled_text: &str, source_text: &str) -> Result<(), String> {
     let compiled = prepare(&create_spec(compiled_text)).unwrap().compiled;
-    let model = LoadedModel::load(&create_spec(source_text), &StopFlag::default());
+    let model = LoadedModel::load(&create_spec(source_text), &CancellationToken::default());
     let state = compiled
         .list_start_states()
         .unwrap()
@@ -103,7 +104,7 @@ fn a_small_search_is_compared_in_every_state() {
         let job = prepare(&spec).unwrap();
         let source_spec =
             create_spec(&text.replace("x >= 0", &format!("(x - {value}) * (x - {value}) > 0")));
-        let source = LoadedModel::load(&source_spec, &StopFlag::default()).unwrap();
+        let source = LoadedModel::load(&source_spec, &CancellationToken::default()).unwrap();
         let comparison = Comparison::new(source.into(), job.compiled.clone(), false);
         let mut problem = job.get_problem();
         problem.oracle = Some(Arc::new(comparison));

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use fleetcheck_codegen::{CompiledModel, compile_program_until};
 use fleetcheck_engine::{Counterexample, DeadlockMode, Problem, Reduction, Space, ViolationKind};
 use fleetcheck_frontend::{
-    Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, SetLayout, SourceModel, StopFlag,
+    Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, SetLayout, SourceModel,
 };
-use fleetcheck_model::{FailureId, Model, Outcome, PropertyKind, Symmetry, Throttle};
+use fleetcheck_model::{
+    CancellationToken, FailureId, Model, Outcome, PropertyKind, Symmetry, Throttle,
+};
 use fleetcheck_reduction::{GuardedStubbornSets, ScalarsetGroup, StubbornError};
 
 use crate::compilation::settings::Settings;
@@ -38,7 +40,7 @@ pub fn compile_model(
     settings: &Settings,
     spec: &RunSpec,
     throttle: Option<&Arc<Throttle>>,
-    stop: &StopFlag,
+    stop: &CancellationToken,
 ) -> Result<Compiled, JobError> {
     let thread_count = (spec.options.thread_count).unwrap_or_else(get_default_thread_count);
     let is_for_sets = throttle.is_some()
@@ -77,7 +79,11 @@ pub fn compile_model(
 }
 
 impl Compiled {
-    pub fn new(lowered: Lowered, thread_count: usize, stop: &StopFlag) -> Result<Self, JobError> {
+    pub fn new(
+        lowered: Lowered,
+        thread_count: usize,
+        stop: &CancellationToken,
+    ) -> Result<Self, JobError> {
         let (model, native): (Arc<dyn Model>, _) = match lowered.executable {
             Executable::Model(model) => (model, None),
             Executable::Program(program) => {

@@ -2,13 +2,13 @@
 
 use std::env::VarError;
 
-use fleetcheck_frontend::{DoubtName, StopFlag};
+use fleetcheck_frontend::DoubtName;
+use fleetcheck_model::CancellationToken;
 use fleetcheck_tla::{TlaError, list_environment_names, read_constants};
 use sha2::{Digest, Sha256};
 
 use crate::compilation::language::LoadedModel;
-use crate::stop::run_until_stopped;
-use crate::{JobError, RunResult, RunSpec};
+use crate::{JobError, MODEL_STACK_BYTES, RunResult, RunSpec};
 
 fn convert_error(error: TlaError) -> JobError {
     JobError::Invalid(error.report)
@@ -20,9 +20,10 @@ impl RunSpec {
         self.constants = assignments.iter().cloned().collect();
         if self.config.is_some() && !self.constants.is_empty() {
             let spec = self.clone();
-            self.constants = run_until_stopped(&StopFlag::default(), move || {
-                read_constants(&spec.get_sources()).map_err(convert_error)
-            })?;
+            self.constants = CancellationToken::default()
+                .run_until_cancelled(MODEL_STACK_BYTES, move |_| {
+                    read_constants(&spec.get_sources()).map_err(convert_error)
+                })?;
         }
         self.read_environment()
     }
@@ -33,9 +34,10 @@ impl RunSpec {
             return Ok(());
         }
         let spec = self.clone();
-        let names = run_until_stopped(&StopFlag::default(), move || {
-            list_environment_names(&spec.get_sources(), &StopFlag::default()).map_err(convert_error)
-        })?;
+        let names = CancellationToken::default()
+            .run_until_cancelled(MODEL_STACK_BYTES, move |stop| {
+                list_environment_names(&spec.get_sources(), stop).map_err(convert_error)
+            })?;
         let variables = names.into_iter().map(|name| match std::env::var(&name) {
             Err(VarError::NotUnicode(_)) => Err(JobError::Invalid(format!(
                 "the environment variable {name} is not UTF-8"
@@ -49,7 +51,7 @@ impl RunSpec {
     /// Refuses a doubt about the meaning of the sources that is not allowed. The other doubts concern only a search.
     pub fn refuse_source_doubts(&self) -> Result<(), JobError> {
         use DoubtName::{IneffectiveInput, JavaOperator, StaleTranslation};
-        let mut outline = LoadedModel::load(self, &StopFlag::default())?
+        let mut outline = LoadedModel::load(self, &CancellationToken::default())?
             .get_outline()
             .clone();
         (outline.doubts)

@@ -1,6 +1,7 @@
 //! Selects the front end of a model.
 
-use fleetcheck_frontend::{Oracle, Outline, SourceModel, Sources, StopFlag};
+use fleetcheck_frontend::{Oracle, Outline, SourceModel, Sources};
+use fleetcheck_model::CancellationToken;
 use fleetcheck_tla::frontend::CheckedSpecification;
 
 use crate::compilation::tla::TlaSource;
@@ -21,7 +22,7 @@ impl RunSpec {
     }
 }
 
-fn load_source(spec: &RunSpec, stop: &StopFlag) -> Result<Box<dyn SourceModel>, JobError> {
+fn load_source(spec: &RunSpec, stop: &CancellationToken) -> Result<Box<dyn SourceModel>, JobError> {
     let sources = spec.get_sources();
     Ok(match spec.config {
         Some(_) => {
@@ -43,7 +44,7 @@ pub(crate) type BoxedOracle<'a> = Box<dyn Oracle + 'a>;
 self_cell::self_cell!(
     /// A checked model with its reference interpreter.
     pub(crate) struct LoadedModel {
-        owner: (Box<dyn SourceModel>, StopFlag),
+        owner: (Box<dyn SourceModel>, CancellationToken),
         #[covariant]
         dependent: BoxedOracle,
     }
@@ -51,7 +52,7 @@ self_cell::self_cell!(
 
 impl LoadedModel {
     /// Parses and checks the sources of `spec`.
-    pub fn load(spec: &RunSpec, stop: &StopFlag) -> Result<Self, JobError> {
+    pub fn load(spec: &RunSpec, stop: &CancellationToken) -> Result<Self, JobError> {
         check_format_version("run specification", spec.format_version)?;
         let source = load_source(spec, stop)?;
         if source.get_outline().start_states.is_empty() {
@@ -69,7 +70,7 @@ impl LoadedModel {
         &*self.borrow_owner().0
     }
 
-    pub fn get_stop_flag(&self) -> &StopFlag {
+    pub fn get_cancellation_token(&self) -> &CancellationToken {
         &self.borrow_owner().1
     }
 

@@ -1,12 +1,11 @@
 //! The separate model for a search on sets, which is lowered only when the engine asks for it.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use fleetcheck_engine::SetModelFactory;
-use fleetcheck_frontend::{SetLayout, StopFlag};
-use fleetcheck_model::Throttle;
+use fleetcheck_frontend::SetLayout;
+use fleetcheck_model::{CancellationToken, Throttle};
 
 use crate::compilation::compile::{Compiled, compile_model};
 use crate::{Job, JobError};
@@ -23,12 +22,12 @@ const MIN_UNSAMPLED_FREE_BYTES: u64 = 32 << 20;
 const LARGE_STATE_COUNT: u128 = 1 << 20;
 const RETRY_FACTOR: u128 = 4;
 
-/// The model with the stop flag of its lowering, which makes it unusable once it is set.
+/// The model with the cancellation token of its lowering, which makes it unusable once it is set.
 #[derive(Default)]
-pub(crate) struct SetModelCache(Mutex<Option<(Arc<Compiled>, StopFlag)>>);
+pub(crate) struct SetModelCache(Mutex<Option<(Arc<Compiled>, CancellationToken)>>);
 
 impl SetModelCache {
-    fn lock_entry(&self) -> MutexGuard<'_, Option<(Arc<Compiled>, StopFlag)>> {
+    fn lock_entry(&self) -> MutexGuard<'_, Option<(Arc<Compiled>, CancellationToken)>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -66,11 +65,11 @@ impl Job {
     /// Returns this job in the layout for sets.
     pub(crate) fn create_set_job(
         &self,
-        stop: &StopFlag,
+        stop: &CancellationToken,
         throttle: Option<&Arc<Throttle>>,
     ) -> Result<Self, JobError> {
         let entry = self.set_model.lock_entry().clone();
-        let compiled = match entry.filter(|(_, stop)| !stop.load(Relaxed)) {
+        let compiled = match entry.filter(|(_, stop)| !stop.is_cancelled()) {
             Some((compiled, _)) => compiled,
             None => {
                 let unlimited = Arc::<Throttle>::default();

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use fleetcheck_frontend::{
     Doubt, DoubtName, Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, Oracle,
-    Outline, PrintedText, SetLayout, SourceError, SourceModel, StopFlag, Value, Violation,
+    Outline, PrintedText, SetLayout, SourceError, SourceModel, Value, Violation,
 };
-use fleetcheck_model::{FailureId, Instance, multiply_checksums};
+use fleetcheck_model::{CancellationToken, FailureId, Instance, multiply_checksums};
 use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
 use fleetcheck_tla::{Diagnostic, ErrorKind, ExprKind, SearchCounts, Specification};
 use fleetcheck_tla_model::{
@@ -53,7 +53,7 @@ impl SourceModel for TlaSource {
         !self.has_view() && self.checked.specification.is_provably_symmetric()
     }
 
-    fn is_machine_closed(&self, stop: &StopFlag) -> bool {
+    fn is_machine_closed(&self, stop: &CancellationToken) -> bool {
         is_machine_closed(&self.checked.specification, stop)
     }
 
@@ -69,7 +69,7 @@ impl SourceModel for TlaSource {
         self.checked.normalize_definitions()
     }
 
-    fn check_preconditions(&self, stop: &StopFlag) -> Result<(), SourceError> {
+    fn check_preconditions(&self, stop: &CancellationToken) -> Result<(), SourceError> {
         self.checked.check_assumptions(stop)?;
         self.checked.check_initial_predicate(stop)
     }
@@ -83,7 +83,7 @@ impl SourceModel for TlaSource {
         &self,
         state_count: u128,
         level_count: usize,
-        stop: &StopFlag,
+        stop: &CancellationToken,
     ) -> Result<Option<Violation>, SourceError> {
         let convert = |count: u128| {
             i32::try_from(count).map_err(|_| {
@@ -99,11 +99,15 @@ impl SourceModel for TlaSource {
         self.checked.check_postconditions(counts, stop)
     }
 
-    fn create_interpreter(&self, stop: &StopFlag) -> Box<dyn Oracle + '_> {
+    fn create_interpreter(&self, stop: &CancellationToken) -> Box<dyn Oracle + '_> {
         self.checked.create_oracle(stop)
     }
 
-    fn lower_model(&self, request: &LowerRequest, stop: &StopFlag) -> Result<Lowered, SourceError> {
+    fn lower_model(
+        &self,
+        request: &LowerRequest,
+        stop: &CancellationToken,
+    ) -> Result<Lowered, SourceError> {
         let checked = &self.checked;
         checked.check_assumptions(stop)?;
         #[allow(clippy::needless_update, reason = "tests add fields")]
@@ -253,7 +257,7 @@ impl Encoding for TlaEncoding {
         timeout: std::time::Duration,
         path: &[Vec<u64>],
         has_failed: bool,
-        stop: &StopFlag,
+        stop: &CancellationToken,
     ) -> PrintedText {
         let last_states = path[path.len().saturating_sub(2)..].iter();
         let last_states = Vec::from_iter(last_states.map(|it| self.lowered.decode_state(it)));
@@ -275,7 +279,7 @@ impl Encoding for TlaEncoding {
         &self,
         _: FailureId,
         path: &[Vec<u64>],
-        _: &StopFlag,
+        _: &CancellationToken,
     ) -> Result<String, SourceError> {
         let state = path
             .last()
@@ -287,7 +291,7 @@ impl Encoding for TlaEncoding {
         &self,
         failure: Option<FailureId>,
         path: &[Vec<u64>],
-        stop: &StopFlag,
+        stop: &CancellationToken,
     ) -> Option<SourceError> {
         let state = path.last().map(|state| self.lowered.decode_state(state));
         // The interpreter supports some constructs that the compiler does not.

@@ -1,7 +1,5 @@
 //! Confirms the engine's counterexample with the reference interpreter.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use fleetcheck_engine::{Counterexample, DeadlockMode, ViolationKind};
 use fleetcheck_frontend::{
     Claim, Oracle, RegionAnswer, ReplayOptions, ReplayStatus, Schedule, SearchStep, Target, Value,
@@ -90,7 +88,7 @@ impl<'a> Confirmation<'a> {
             kind: counterexample.kind,
         };
         let images = group.sample_permutations(DRAW_COUNT).map(permute_path);
-        (images.take_while(|_| !self.job.stop.load(Relaxed))).find_map(|image| {
+        (images.take_while(|_| !self.job.stop.is_cancelled())).find_map(|image| {
             (self.list_candidate_kinds(&image).into_iter()).find_map(|kind| {
                 self.confirm_counterexample(&Counterexample {
                     kind,

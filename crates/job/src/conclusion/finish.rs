@@ -1,6 +1,5 @@
 //! Converts the engine's summary into the result of a run.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use fleetcheck_engine::{Counterexample, Space, Summary, ViolationKind};
@@ -35,7 +34,7 @@ impl Job {
             false => self.convert_summary(summary),
         };
         match result {
-            _ if has_evaluations && self.stop.load(Relaxed) => Err(JobError::Stopped),
+            _ if has_evaluations && self.stop.is_cancelled() => Err(JobError::Stopped),
             result => result,
         }
     }

@@ -1,14 +1,14 @@
 //! The result of a run that was stopped: what holds so far, and what is still open.
 
 use std::borrow::Cow;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use fleetcheck_engine::{
     Coverage, LedgerEntry, Progress, SearchOrder, find_furthest_levels, measure_anonymous_bytes,
 };
-use fleetcheck_frontend::{Doubt, StopFlag};
+use fleetcheck_frontend::Doubt;
+use fleetcheck_model::CancellationToken;
 use itertools::Itertools;
 
 use crate::compilation::language::LoadedModel;
@@ -109,13 +109,13 @@ fn append_tail<'a>(
 /// Parses `spec` in a process that has no budget for the run. A constant that is not evaluated within
 /// the limits is described by its source text.
 fn parse_within_limits(spec: &RunSpec) -> Option<(LoadedModel, Settings)> {
-    let (stop, start_time) = (StopFlag::default(), Instant::now());
-    let (flag, memory_limit) = (stop.clone(), measure_anonymous_bytes() + MAX_PARSING_BYTES);
+    let (stop, start_time) = (CancellationToken::default(), Instant::now());
+    let (token, memory_limit) = (stop.clone(), measure_anonymous_bytes() + MAX_PARSING_BYTES);
     let (_sender, receiver) = mpsc::channel::<()>();
     let watch_limits = move || {
         while receiver.recv_timeout(LIMIT_POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
             if start_time.elapsed() > PARSING_TIMEOUT || measure_anonymous_bytes() > memory_limit {
-                return flag.store(true, Relaxed);
+                return token.cancel();
             }
         }
     };

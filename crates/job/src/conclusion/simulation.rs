@@ -1,6 +1,5 @@
 //! Converts the outcome of random walks into the result of a run.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -125,7 +124,7 @@ impl Job {
         };
         match self.add_finding(result, problem, finding, announce) {
             Ok(result) if result.violation.is_some() => Ok(result),
-            _ if self.stop.load(Relaxed) => Err(JobError::Stopped),
+            _ if self.stop.is_cancelled() => Err(JobError::Stopped),
             result => result,
         }
     }

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fleetcheck_engine::{MemoryPool, measure_anonymous_bytes};
-use fleetcheck_frontend::{Outline, Schedule, StopFlag};
+use fleetcheck_frontend::{Outline, Schedule};
+use fleetcheck_model::CancellationToken;
 
 use crate::compilation::language::LoadedModel;
 use crate::{JobError, RunResult, RunSpec, Violation, get_default_memory_limit};
@@ -77,7 +78,7 @@ impl RunResult {
 
     /// Undoes [`Self::remove_trace`]. `spec` is the specification of the run.
     pub fn restore_trace(&mut self, spec: &RunSpec) -> Result<(), JobError> {
-        self.restore_trace_until(spec, &StopFlag::default())
+        self.restore_trace_until(spec, &CancellationToken::default())
     }
 
     /// As [`Self::restore_trace`], in a process that may use `memory_limit` bytes, or else the default
@@ -94,7 +95,7 @@ impl RunResult {
         let memory_limit = memory_limit.unwrap_or_else(get_default_memory_limit);
         // Half of the free memory is for the text of the trace.
         let trace_limit = memory_limit - memory_limit.saturating_sub(measure_anonymous_bytes()) / 2;
-        let stop = StopFlag::default();
+        let stop = CancellationToken::default();
         let lease = MemoryPool::new(trace_limit).create_lease(trace_limit, &stop);
         (self.restore_trace_until(spec, &stop)).map_err(|error| match lease.describe_exhaustion() {
             Some(_) => format!("out of memory, with a memory limit of {memory_limit} bytes"),
@@ -102,7 +103,11 @@ impl RunResult {
         })
     }
 
-    fn restore_trace_until(&mut self, spec: &RunSpec, stop: &StopFlag) -> Result<(), JobError> {
+    fn restore_trace_until(
+        &mut self,
+        spec: &RunSpec,
+        stop: &CancellationToken,
+    ) -> Result<(), JobError> {
         let Some(Violation {
             schedule: Some(schedule),
             trace,

@@ -1,5 +1,6 @@
 //! The errors of a run.
 
+use fleetcheck_model::WaitError;
 use serde::{Deserialize, Serialize};
 
 /// Why a run has no result.
@@ -12,7 +13,7 @@ pub enum JobError {
     /// A broken invariant of the checker.
     #[error("internal error: {0}")]
     Internal(String),
-    /// The stop flag was set.
+    /// The cancellation token was set.
     #[error("interrupted")]
     Stopped,
 }
@@ -32,4 +33,13 @@ pub fn check_format_version(kind: &str, version: u32) -> Result<(), JobError> {
         "the {kind} has format version {version}, but this checker reads only version {}",
         crate::FORMAT_VERSION
     )))
+}
+
+impl From<WaitError> for JobError {
+    fn from(error: WaitError) -> Self {
+        match error {
+            WaitError::Cancelled => Self::Stopped,
+            error => Self::Internal(error.to_string()),
+        }
+    }
 }

@@ -6,13 +6,13 @@ mod search;
 use std::io::Read;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_engine::{MemoryLease, MemoryPool};
 use fleetcheck_frontend::{
-    Claim, DoubtName, ReplayOptions, ReplayReport, ReplayStatus, Schedule, SourceModel, StopFlag,
+    Claim, DoubtName, ReplayOptions, ReplayReport, ReplayStatus, Schedule, SourceModel,
     ValidationError, ValidationOptions, ValidationReport,
 };
+use fleetcheck_model::CancellationToken;
 
 use self::region::RegionSearch;
 use self::search::exclude_violation;
@@ -35,7 +35,7 @@ pub struct ReplayLimits {
     /// Where states that exceed the memory go. If it is unusable, they all stay in memory.
     pub data_directory: Option<PathBuf>,
     /// The replay sets it too, at its memory limit.
-    pub stop: StopFlag,
+    pub stop: CancellationToken,
 }
 
 /// Replays `schedule` on the model of `spec`, with the constants and the environment of the schedule. The
@@ -99,7 +99,7 @@ fn run_replay(
         },
     };
     let mut report = loaded.get_oracle().replay_schedule(schedule, &options);
-    if limits.stop.load(Relaxed) {
+    if limits.stop.is_cancelled() {
         return Err(JobError::Stopped);
     }
     if matches!(
@@ -131,19 +131,19 @@ pub fn validate_log(
     log: &mut dyn Read,
     options: &ValidationOptions,
 ) -> Result<Result<ValidationReport, ValidationError>, JobError> {
-    let stop = StopFlag::default();
+    let stop = CancellationToken::default();
     let model = load_valid_model(spec, &stop)?;
     Ok(model.get_oracle().validate_log(log, options, &stop))
 }
 
 /// Loads the model of `spec`, and refuses one that a check refuses.
-fn load_valid_model(spec: &RunSpec, stop: &StopFlag) -> Result<LoadedModel, JobError> {
+fn load_valid_model(spec: &RunSpec, stop: &CancellationToken) -> Result<LoadedModel, JobError> {
     let load_model = || {
         let model = LoadedModel::load(spec, stop)?;
         model.get_source().check_preconditions(stop)?;
         Ok(model)
     };
-    load_model().map_err(|error| match stop.load(Relaxed) {
+    load_model().map_err(|error| match stop.is_cancelled() {
         true => JobError::Stopped,
         false => error,
     })

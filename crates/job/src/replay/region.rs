@@ -13,8 +13,7 @@ use fleetcheck_model::ir::{Base, Command, Condition, Expr, Location, Operator, P
 
 use crate::compilation::compile::Compiled;
 use crate::replay::search::run_search;
-use crate::stop::run_until_stopped;
-use crate::{ReplayLimits, RunSpec, get_default_thread_count};
+use crate::{MODEL_STACK_BYTES, ReplayLimits, RunSpec, get_default_thread_count};
 
 /// The orbits that are searched before a search without a limit, which may be far faster on sets.
 const MAX_ORBIT_COUNT: usize = 1_000_000;
@@ -123,8 +122,10 @@ impl RegionSearch<'_> {
         }
         let thread_count =
             (self.spec.options.thread_count).unwrap_or_else(get_default_thread_count);
-        let (stop, flag) = (&self.limits.stop, self.limits.stop.clone());
-        run_until_stopped(stop, move || Compiled::new(lowered, thread_count, &flag))
+        (self.limits.stop)
+            .run_until_cancelled(MODEL_STACK_BYTES, move |stop| {
+                Compiled::new(lowered, thread_count, stop)
+            })
             .map_err(|error| error.to_string())
     }
 }

@@ -1,7 +1,6 @@
 //! The searches that `replay` leaves to the engine.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -9,8 +8,8 @@ use fleetcheck_engine::{
     DeadlockMode, Engine, MemoryLease, Participant, Problem, Resources, Summary, run_alone,
 };
 use fleetcheck_frontend::{Claim, Notation, Outline, Schedule};
+use fleetcheck_model::CANCELLATION_POLL_INTERVAL;
 
-use crate::stop::POLL_INTERVAL;
 use crate::{
     DoubtName, MODEL_STACK_BYTES, PropertyKind, ReplayLimits, RunOptions, RunSpec,
     get_default_memory_limit, get_default_thread_count, prepare_until,
@@ -153,12 +152,12 @@ pub(crate) fn run_search(
         (thread.spawn_scoped(scope, search))
             .map_err(|error| format!("cannot start a thread: {error}"))?;
         loop {
-            match receiver.recv_timeout(POLL_INTERVAL) {
+            match receiver.recv_timeout(CANCELLATION_POLL_INTERVAL) {
                 Ok(Ok(summary)) if summary.counterexample.is_some() => return Ok(Some(summary)),
                 Ok(Ok(summary)) if summary.states.count <= state_limit => {
                     return Ok(Some(summary));
                 }
-                Ok(Err(_)) if limits.stop.load(Relaxed) => {
+                Ok(Err(_)) if limits.stop.is_cancelled() => {
                     return Err("interrupted".to_owned());
                 }
                 Ok(Err(error)) if !has_excess() => return Err(error.to_string()),
@@ -166,7 +165,7 @@ pub(crate) fn run_search(
                 Err(RecvTimeoutError::Disconnected) => {
                     return Err("the search panicked".to_owned());
                 }
-                Err(_) if limits.stop.load(Relaxed) || has_excess() => node.abort_epoch(),
+                Err(_) if limits.stop.is_cancelled() || has_excess() => node.abort_epoch(),
                 Err(_) => {}
             }
         }

@@ -5,12 +5,11 @@
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::hash::Hash;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_engine::{Counterexample, ViolationKind};
-use fleetcheck_frontend::StopFlag;
 use fleetcheck_model::{
-    CycleQuery, Expander, Expansion, Model, Outcome, PropertyKind, QueryKind, Stage, StateCondition,
+    CancellationToken, CycleQuery, Expander, Expansion, Model, Outcome, PropertyKind, QueryKind,
+    Stage, StateCondition,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -35,7 +34,7 @@ struct Position {
 struct PrefixSearch<'a> {
     model: &'a dyn Model,
     queries: &'a [CycleQuery],
-    stop: &'a StopFlag,
+    stop: &'a CancellationToken,
     expander: Box<dyn Expander>,
     /// In breadth-first order.
     positions: Vec<Position>,
@@ -52,8 +51,11 @@ struct PrefixSearch<'a> {
 /// Why the search ends: with the index of a position that completes a query, or without a result.
 type End = Option<usize>;
 
-/// The result depends on `model` alone, unless `stop` is set. Any failure is left to the engine.
-pub fn find_violating_prefix(model: &Arc<dyn Model>, stop: &StopFlag) -> Option<Counterexample> {
+/// The result depends on `model` alone, unless `stop` is cancelled. Any failure is left to the engine.
+pub fn find_violating_prefix(
+    model: &Arc<dyn Model>,
+    stop: &CancellationToken,
+) -> Option<Counterexample> {
     let description = model.get_description();
     let queries = &description.cycle_queries;
     let indexes = Vec::from_iter(
@@ -73,7 +75,7 @@ pub fn find_violating_prefix(model: &Arc<dyn Model>, stop: &StopFlag) -> Option<
         recomputed_word_count: 0,
         max_queue_length: MAX_QUEUED_WORD_COUNT.div_ceil(description.word_count),
     };
-    search.expander.set_stop_flag(stop.clone());
+    search.expander.set_cancellation_token(stop.clone());
     let last = search.visit_positions(&indexes).err()??;
     let mut indexes = Vec::from_iter(std::iter::successors(Some(last), |&it| {
         search.positions[it].parent
@@ -127,7 +129,7 @@ impl PrefixSearch<'_> {
             if !children.is_empty() {
                 self.recomputed_word_count += state.len();
                 (self.expander).expand_states(&state, None, &mut expansion, &mut covers);
-                (!self.stop.load(Relaxed)).then_some(())?;
+                (!self.stop.is_cancelled()).then_some(())?;
                 let successors = expansion.get_successors().chunks(description.word_count);
                 let successors: HashMap<_, _> = successors.map(|it| (hash_state(it), it)).collect();
                 for child in children {
@@ -174,7 +176,7 @@ impl PrefixSearch<'_> {
                 _ => (&[][..], stage),
             };
             (self.expander).expand_states(&state, None, &mut expansion, &mut covers);
-            if !expansion.failures.is_empty() || self.stop.load(Relaxed) {
+            if !expansion.failures.is_empty() || self.stop.is_cancelled() {
                 return Err(None);
             }
             let steps = expansion

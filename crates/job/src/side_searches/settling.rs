@@ -3,8 +3,6 @@
 //! The bounds are counts, so the outcome is the same at any speed and on any cluster. See
 //! `journal/design/doubts.md` for their cost.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use fleetcheck_model::QueryKind;
 use fleetcheck_simulation::{BoundedSearch, SearchBounds, SearchOutcome, WalkOptions};
 
@@ -45,7 +43,7 @@ impl Job {
             self.settle_liveness_doubts(&mut result.doubts);
         }
         tracing::debug!(elapsed = ?start_time.elapsed(), "the bounded searches have ended");
-        match self.stop.load(Relaxed) {
+        match self.stop.is_cancelled() {
             true => Err(JobError::Stopped),
             false => Ok(result),
         }

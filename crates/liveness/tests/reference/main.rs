@@ -9,7 +9,8 @@ use fleetcheck_liveness::{
     Entries, FlatNodes, LayeredNodes, NodeSpace, Problem, Progress, ViolationKind,
 };
 use fleetcheck_model::{
-    CycleQuery, FairnessKind, Model, Obligation, QueryKind, Stage, StateCondition, StepInvariant,
+    CancellationToken, CycleQuery, FairnessKind, Model, Obligation, QueryKind, Stage,
+    StateCondition, StepInvariant,
 };
 use fleetcheck_murphi::{LowerOptions, lower_model, parse_model};
 use fleetcheck_sets::{Plan, SetSpace, SymbolicModel};
@@ -84,7 +85,7 @@ impl Case<'_> {
                 symbolic.clone(),
                 &plan,
                 1 << 30,
-                Arc::default(),
+                CancellationToken::default(),
                 1,
             ));
             Setup {
@@ -176,15 +177,19 @@ fn check_model(seed: u64, weakens_fairness: bool, statistics: &Statistics) -> bo
     let queries = &compiled.get_description().cycle_queries;
     let mut case = Case {
         graph: &graph,
-        symbolic: SymbolicModel::new(compiled.get_program().unwrap(), None, &false.into())
-            .ok()
-            .map(Arc::new),
+        symbolic: SymbolicModel::new(
+            compiled.get_program().unwrap(),
+            None,
+            &CancellationToken::default(),
+        )
+        .ok()
+        .map(Arc::new),
         problem: Problem {
             model: compiled.clone(),
             canonicalizer: None,
             memory: None,
             stubborn_sets: None,
-            stop: Arc::default(),
+            stop: CancellationToken::default(),
             planted_fault: weakens_fairness
                 .then_some(fleetcheck_liveness::PlantedFault::WeakenFairness),
         },

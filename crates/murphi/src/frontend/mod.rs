@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use fleetcheck_frontend::{
     Declaration, Doubt, DoubtName, Executable, Location, LowerRequest, Lowered, LoweredSymmetry,
-    Notation, Oracle, Outline, Parameter, SetLayout, SourceError, SourceModel, Sources, StopFlag,
+    Notation, Oracle, Outline, Parameter, SetLayout, SourceError, SourceModel, Sources,
 };
-use fleetcheck_model::DeadlockMode;
 use fleetcheck_model::ir::Program;
+use fleetcheck_model::{CancellationToken, DeadlockMode};
 
 use crate::outline::ScopeTexts;
 use crate::symmetry::{
@@ -60,11 +60,15 @@ impl SourceModel for MurphiModel {
         outline_model(&self.model)
     }
 
-    fn create_interpreter(&self, stop: &StopFlag) -> Box<dyn Oracle + '_> {
+    fn create_interpreter(&self, stop: &CancellationToken) -> Box<dyn Oracle + '_> {
         Box::new(oracle::MurphiInterpreter::new(self, stop))
     }
 
-    fn lower_model(&self, request: &LowerRequest, _: &StopFlag) -> Result<Lowered, SourceError> {
+    fn lower_model(
+        &self,
+        request: &LowerRequest,
+        _: &CancellationToken,
+    ) -> Result<Lowered, SourceError> {
         let model = &self.model;
         let mut analysis = match request.uses_symmetry {
             true => analyze_symmetry(model, request.checks_liveness),

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use fleetcheck_frontend::{
     self as frontend, ConditionId, Conjunct, Declaration, EvaluationError, Fairness, Firing, Form,
-    Formula, Outline, StopFlag, Value,
+    Formula, Outline, Value,
 };
-use fleetcheck_model::{Failure, FairnessKind};
+use fleetcheck_model::{CancellationToken, Failure, FairnessKind};
 
 use super::instances::{Instances, get_domain, list_instances, select_offsets};
 use super::{MurphiModel, locate_line};
@@ -35,7 +35,7 @@ pub(super) struct MurphiInterpreter<'m> {
 }
 
 impl<'m> MurphiInterpreter<'m> {
-    pub fn new(source: &'m MurphiModel, stop: &StopFlag) -> Self {
+    pub fn new(source: &'m MurphiModel, stop: &CancellationToken) -> Self {
         let mut interpreter = Interpreter::new(&source.model);
         interpreter.stop = stop.clone();
         let mut result = Self {
@@ -175,9 +175,7 @@ impl frontend::Interpreter for MurphiInterpreter<'_> {
     }
 
     fn is_stopped(&self) -> bool {
-        self.interpreter
-            .stop
-            .load(std::sync::atomic::Ordering::Relaxed)
+        self.interpreter.stop.is_cancelled()
     }
 
     fn get_properties(&self) -> &[frontend::Property] {

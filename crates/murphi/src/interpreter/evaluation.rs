@@ -1,9 +1,8 @@
 //! The memory, bindings and limits of one evaluation.
 
 use std::borrow::Cow;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use fleetcheck_model::Failure;
+use fleetcheck_model::{CancellationToken, Failure};
 
 use super::{Interpreter, Slot};
 use crate::TypedModel;
@@ -27,7 +26,7 @@ pub(super) type Address = usize;
 
 pub(super) struct Evaluation<'a> {
     pub model: &'a TypedModel,
-    stop: &'a AtomicBool,
+    stop: &'a CancellationToken,
     pub globals: Cow<'a, [Slot]>,
     stack: Vec<Slot>,
     /// The last entry of a variable belongs to its innermost activation.
@@ -64,7 +63,7 @@ impl<'a> Evaluation<'a> {
     }
 
     pub fn bind_header(&mut self, header: &Header, arguments: &[i64]) -> Evaluated<()> {
-        self.check_stop_flag(header.span)?;
+        self.check_cancellation(header.span)?;
         for (parameter, &argument) in header.parameters.iter().zip(arguments) {
             self.bind_value(parameter.variable, &[Some(argument)]);
         }
@@ -144,15 +143,15 @@ impl<'a> Evaluation<'a> {
         target[..slots.len()].copy_from_slice(slots);
     }
 
-    fn check_stop_flag(&self, span: Span) -> Evaluated<()> {
-        match self.stop.load(Ordering::Relaxed) {
+    fn check_cancellation(&self, span: Span) -> Evaluated<()> {
+        match self.stop.is_cancelled() {
             true => exceed_limit(span, "interrupted".to_owned()),
             false => Ok(()),
         }
     }
 
     pub fn count_step(&mut self, span: Span) -> Evaluated<()> {
-        self.check_stop_flag(span)?;
+        self.check_cancellation(span)?;
         self.step_count += 1;
         if self.step_count > MAX_STEP_COUNT {
             return exceed_limit(

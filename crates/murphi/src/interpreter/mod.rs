@@ -10,8 +10,7 @@ mod statements;
 
 use std::collections::BTreeSet;
 
-use fleetcheck_frontend::StopFlag;
-use fleetcheck_model::{Failure, Instance, Layout};
+use fleetcheck_model::{CancellationToken, Failure, Instance, Layout};
 
 use crate::TypedModel;
 use crate::typed::{CoverId, Header, Property, Rule};
@@ -90,7 +89,7 @@ pub struct Interpreter<'m> {
     /// The canonical encoding, for callers that store many states. Evaluation does not use it.
     pub layout: Layout,
     /// Once it is set, every evaluation fails as if it had reached a limit.
-    pub stop: StopFlag,
+    pub stop: CancellationToken,
 }
 
 impl<'m> Interpreter<'m> {
@@ -118,7 +117,7 @@ impl<'m> Interpreter<'m> {
             covering_properties: instantiate_all(covering_properties.enumerate()),
             assumptions: instantiate_all(model.assumptions.iter().enumerate()),
             layout: model.create_layout(),
-            stop: StopFlag::default(),
+            stop: CancellationToken::default(),
         }
     }
 

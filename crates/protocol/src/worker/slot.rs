@@ -1,10 +1,9 @@
 //! One run on one worker: its search, and its member if the worker is in an epoch.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use fleetcheck_engine::{EngineError, Participant, Progress, catch_panic};
+use fleetcheck_engine::{CancellationToken, EngineError, Participant, Progress, catch_panic};
 
 use super::effects::{BatchRefusal, Effects};
 use super::member::EpochMember;
@@ -23,7 +22,7 @@ pub struct RunSlot {
     /// The result of compiling `spec`.
     search: Option<Result<Arc<dyn Search>, Outcome>>,
     /// Set once `search`, or the compilation that is running, is obsolete.
-    stop: Arc<AtomicBool>,
+    stop: CancellationToken,
     /// `Some` until an obsolete search is dropped. The value says whether the files go too.
     pending_release: Option<bool>,
     has_files: bool,
@@ -54,7 +53,7 @@ impl RunSlot {
         };
         // A run that restarts has another specification.
         if !keeps_files || self.spec.is_some() && self.spec != spec {
-            self.stop.store(true, Ordering::Relaxed);
+            self.stop.cancel();
             self.pending_release = Some(!keeps_files);
         }
         self.spec = spec;
@@ -128,7 +127,7 @@ impl RunSlot {
                 step: member.take_step(&mut self.effects)?,
             }
         } else {
-            (self.stop, self.has_files) = (Arc::default(), true);
+            (self.stop, self.has_files) = (CancellationToken::default(), true);
             Work::Prepare {
                 spec: self.spec.clone()?,
                 stop: self.stop.clone(),

@@ -1,10 +1,10 @@
 //! The computations that a worker hands to its compute thread.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use fleetcheck_engine::{
-    Advance, EngineError, LedgerEntry, Outbox, Participant, Progress, Summary, catch_panic,
+    Advance, CancellationToken, EngineError, LedgerEntry, Outbox, Participant, Progress, Summary,
+    catch_panic,
 };
 
 use crate::RunId;
@@ -12,13 +12,13 @@ use crate::message::{Outcome, RunEpoch};
 
 /// Creates searches and owns their files.
 pub trait Backend {
-    /// Compiles `spec`. An error ends the run with that outcome. `stop` is set once the search
+    /// Compiles `spec`. An error ends the run with that outcome. `stop` is cancelled once the search
     /// is obsolete; all of its computations should then return soon.
     fn prepare_search(
         &self,
         run: RunId,
         spec: &[u8],
-        stop: &Arc<AtomicBool>,
+        stop: &CancellationToken,
     ) -> Result<Arc<dyn Search>, Outcome>;
 
     /// Removes the files of `run`. No search of it exists.
@@ -71,7 +71,7 @@ pub(super) enum Work {
     },
     Prepare {
         spec: Arc<[u8]>,
-        stop: Arc<AtomicBool>,
+        stop: CancellationToken,
     },
     Step {
         run_epoch: RunEpoch,

@@ -2,11 +2,10 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use fleetcheck_engine::{EngineError, Outbox};
+use fleetcheck_engine::{CancellationToken, EngineError, Outbox};
 use fleetcheck_protocol::message::{
     Envelope, Item, LeaderMessage, Outcome, Peer, RunEpoch, WorkerId,
 };
@@ -86,7 +85,7 @@ impl Backend for ProcessBackend<'_> {
         &self,
         run: RunId,
         _spec: &[u8],
-        _stop: &Arc<AtomicBool>,
+        _stop: &CancellationToken,
     ) -> Result<Arc<dyn Search>, Outcome> {
         let scenario = &self.0.scenario;
         let search = scenario

@@ -11,9 +11,8 @@ use std::cell::RefCell;
 use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use fleetcheck_model::Canonicalizer;
+use fleetcheck_model::{CancellationToken, Canonicalizer};
 
 use super::family::{Family, FamilySet, mix_hash};
 use super::partition::Partition;
@@ -24,7 +23,7 @@ pub(super) struct SearchCanonicalizer {
     families: Arc<FamilySet>,
     /// One cell per scalarset.
     root: Partition,
-    stop: Arc<AtomicBool>,
+    stop: CancellationToken,
 }
 
 #[derive(Default)]
@@ -96,7 +95,7 @@ thread_local! {
 
 /// Its methods return `None` if `stop` ends them.
 struct Search<'a> {
-    stop: &'a AtomicBool,
+    stop: &'a CancellationToken,
     families: &'a FamilySet,
     state: &'a [u64],
     workspace: &'a mut Workspace,
@@ -108,7 +107,7 @@ impl SearchCanonicalizer {
             root: Partition::new(&action.element_ranges),
             action,
             families,
-            stop: Arc::default(),
+            stop: CancellationToken::default(),
         }
     }
 
@@ -146,7 +145,7 @@ impl SearchCanonicalizer {
 }
 
 impl Canonicalizer for SearchCanonicalizer {
-    fn set_stop_flag(&mut self, stop: Arc<AtomicBool>) {
+    fn set_cancellation_token(&mut self, stop: CancellationToken) {
         self.stop = stop;
     }
 
@@ -188,7 +187,7 @@ impl Search<'_> {
     fn create_children(&mut self, parent: &Node, cell: Range<usize>) -> Option<Vec<Node>> {
         let (mut children, mut least_invariant) = (Vec::with_capacity(cell.len()), u64::MAX);
         for position in cell.clone() {
-            if self.stop.load(Relaxed) {
+            if self.stop.is_cancelled() {
                 return None;
             }
             let mut child = self.create_node(&parent.partition);

@@ -1,12 +1,12 @@
 //! The shared and the private data of a running operation.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use rustc_hash::FxHashMap;
 
-use fleetcheck_model::memory_shares;
+use fleetcheck_model::{CancellationToken, memory_shares};
 
 use super::algebra::unite_sets;
 use super::events::{EventStore, Source};
@@ -15,7 +15,7 @@ use crate::store::{Cache, Edge, Edges, NodeStore, Operation, Span, mix_bits};
 use crate::term::{Position, Substitution, TermId, Terms};
 use crate::{Plan, SetError, SetId, SetResult, SymbolicModel};
 
-/// The work between two checks of the stop flag, the memory and the size of the caches.
+/// The work between two checks of the cancellation token, the memory and the size of the caches.
 const POLL_INTERVAL: u64 = 2048;
 /// The work of rebuilding one term, or of one memoized result, relative to that of one edge.
 const TERM_WORK: u64 = 4;
@@ -30,7 +30,7 @@ pub struct Tables {
     pub memos: Memos,
     pub memory_limit: u64,
     pub shard_count: usize,
-    pub stop: Arc<AtomicBool>,
+    pub stop: CancellationToken,
     pub collection_count: u64,
 }
 
@@ -258,7 +258,7 @@ impl<'a> Scope<'a> {
         memos.results.grow_table(narrow_count);
         memos.wide_results.grow_table(wide_count);
         let is_overdue = (self.local.work_limit).is_some_and(|limit| self.local.get_work() > limit);
-        if is_overdue || tables.stop.load(Relaxed) {
+        if is_overdue || tables.stop.is_cancelled() {
             return Err(SetError::Stopped);
         }
         match tables.get_used_bytes() > tables.memory_limit {

@@ -129,7 +129,7 @@ pub fn search_plans(
     rayon::broadcast(|context| {
         let mut generator = generator.fork_generator(context.index() as u64);
         while let Some(remaining) = deadline.checked_duration_since(Instant::now())
-            && !setup.stop.load(Relaxed)
+            && !setup.stop.is_cancelled()
         {
             // New plans come first, and variations of the best one later.
             let plan = if generator.random.f32() < 1.2 * remaining.div_duration_f32(duration) - 0.2

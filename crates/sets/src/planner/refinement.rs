@@ -4,7 +4,6 @@
 //! The draws depend only on the key and a seed, so all plans search the same states, and their work can
 //! be compared. The sets that a descent finds are also the diagram on which fields are sifted.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -173,7 +172,7 @@ impl Descents<'_> {
                         *best_plan = challenger;
                     }
                 }
-                if Instant::now() >= deadline || self.setup.stop.load(Relaxed) {
+                if Instant::now() >= deadline || self.setup.stop.is_cancelled() {
                     break;
                 }
             }

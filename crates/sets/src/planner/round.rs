@@ -5,10 +5,9 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use fleetcheck_model::{Description, Model, Outcome};
+use fleetcheck_model::{CancellationToken, Description, Model, Outcome};
 use itertools::Itertools;
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
@@ -73,7 +72,7 @@ impl<'a> Round<'a> {
         (native, model): (&'a dyn Model, &'a Arc<SymbolicModel>),
         seed: u64,
         memory_limit: u64,
-        stop: &'a Arc<AtomicBool>,
+        stop: &'a CancellationToken,
     ) -> Option<Self> {
         let (mut random, description) = (fastrand::Rng::with_seed(seed), native.get_description());
         let covers = &mut vec![0; description.covers.len()];
@@ -84,7 +83,7 @@ impl<'a> Round<'a> {
                     .then_some(state)
             }));
         start_states.first()?;
-        let limits = (Instant::now() + SAMPLE_TIMEOUT, &**stop);
+        let limits = (Instant::now() + SAMPLE_TIMEOUT, stop);
         let sample = Sample::collect_states(
             (native, model),
             &start_states,
@@ -224,7 +223,7 @@ impl<'a> Round<'a> {
         let generator = self.create_generator(u64::MAX);
         let indexes = rayon::current_num_threads()..MAX_PROBE_COUNT;
         indexes.into_par_iter().find_map_any(|index| {
-            (!self.setup.stop.load(Relaxed)).then_some(())?;
+            (!self.setup.stop.is_cancelled()).then_some(())?;
             let order = generator.fork_generator(index as u64).create_plan();
             let mut probe = self.create_probe(&order);
             probe.search_states(work);
@@ -233,7 +232,7 @@ impl<'a> Round<'a> {
     }
 
     pub fn create_probe(&self, order: &Plan) -> Probe {
-        let (model, stop) = (self.setup.model, Arc::clone(self.setup.stop));
+        let (model, stop) = (self.setup.model, self.setup.stop.clone());
         let plan = split_core(model, order, &self.sample.states, PROBE_THREAD_COUNT);
         let thread_count = rayon::current_num_threads();
         let memory_limit = self.setup.memory_limit * thread_count.div_ceil(MAX_PROBE_COUNT) as u64;

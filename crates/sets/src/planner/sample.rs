@@ -1,10 +1,8 @@
 //! Reachable states from random walks, and what they show about the fields.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use fleetcheck_model::{Field, Model};
+use fleetcheck_model::{CancellationToken, Field, Model};
 use rustc_hash::FxHashSet;
 
 use crate::SymbolicModel;
@@ -40,7 +38,7 @@ impl Sample {
         start_states: &[Vec<u64>],
         state_count: usize,
         random: &mut fastrand::Rng,
-        (deadline, stop): (Instant, &AtomicBool),
+        (deadline, stop): (Instant, &CancellationToken),
     ) -> Self {
         let description = native.get_description();
         let mut sample = Self {
@@ -53,7 +51,8 @@ impl Sample {
             (vec![0; description.covers.len()], start_states[0].clone());
         let mut seen = FxHashSet::default();
         let is_due = |walk, step| {
-            (walk > 0 || step >= MIN_WALK_LENGTH) && Instant::now() > deadline || stop.load(Relaxed)
+            (walk > 0 || step >= MIN_WALK_LENGTH) && Instant::now() > deadline
+                || stop.is_cancelled()
         };
         for walk in 0..state_count {
             sample

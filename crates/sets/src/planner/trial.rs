@@ -6,7 +6,8 @@
 //! orders meet the easy states first.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+
+use fleetcheck_model::CancellationToken;
 
 use super::path::search_path;
 use super::round::WORK_PER_SECOND;
@@ -25,7 +26,7 @@ const MAX_CHEAP_GROUP_ORDER: u128 = 24;
 pub struct TrialSetup<'a> {
     pub model: &'a Arc<SymbolicModel>,
     pub memory_limit: u64,
-    pub stop: &'a Arc<AtomicBool>,
+    pub stop: &'a CancellationToken,
     /// The fields that every plan gets as its core. Empty if the model has no key.
     pub key: Vec<u32>,
 }
@@ -62,7 +63,7 @@ impl TrialSetup<'_> {
         work_limit: u64,
         search: impl FnOnce(&mut Scope) -> SetResult<T>,
     ) -> Option<T> {
-        let (model, stop) = (Arc::clone(self.model), Arc::clone(self.stop));
+        let (model, stop) = (Arc::clone(self.model), self.stop.clone());
         let plan = plan.move_to_key(&model, &self.key);
         let tables = &SetSpace::create_tables(model, &plan, self.memory_limit, stop, 1);
         let local = &mut Local::default();

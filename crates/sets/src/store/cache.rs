@@ -37,7 +37,7 @@ const MIN_LENGTH: usize = 1 << MIN_INDEX_BITS;
 /// A table below this length grows sooner, because its memory costs little.
 const SMALL_LENGTH: usize = 1 << 18;
 /// The entries that one call copies while the table grows. Copying gigabytes at once would keep a thread
-/// from its task and from the stop flag for seconds.
+/// from its task and from the cancellation token for seconds.
 const GROWTH_STEP_LENGTH: usize = 1 << 16;
 
 // The fields of an entry's header, above the 32 bits of its result.

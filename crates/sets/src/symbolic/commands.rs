@@ -1,7 +1,6 @@
 //! The terms of rules and properties.
 
-use std::sync::atomic::AtomicBool;
-
+use fleetcheck_model::CancellationToken;
 use fleetcheck_model::analysis::{Analysis, merge_masks};
 use fleetcheck_model::ir::{Command, Condition, Expr, Operator, Program};
 
@@ -78,7 +77,7 @@ impl<'a> Translator<'a> {
         program: &'a Program,
         terms: &'a Terms,
         slices: &'a Slices,
-        stop: &'a AtomicBool,
+        stop: &'a CancellationToken,
     ) -> Self {
         let analysis = Analysis::new(program);
         let mut written = vec![0; program.layout.get_word_count()];

@@ -3,9 +3,7 @@
 //! Execution continues past a failure with arbitrary values. That is sound, because the failure's
 //! condition is recorded, and it overrides every other result.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-
+use fleetcheck_model::CancellationToken;
 use fleetcheck_model::ir::{
     Base, Effects, Expr, Interval, Kind, Label, Location, Operator, Program,
 };
@@ -44,7 +42,7 @@ struct Block {
 pub struct Executor<'a> {
     program: &'a Program,
     terms: &'a Terms,
-    stop: &'a AtomicBool,
+    stop: &'a CancellationToken,
     work: usize,
     pub flow: Flow<'a>,
     blocks: Vec<Block>,
@@ -61,7 +59,7 @@ pub struct Executor<'a> {
 }
 
 impl<'a> Executor<'a> {
-    pub fn new(program: &'a Program, terms: &'a Terms, stop: &'a AtomicBool) -> Self {
+    pub fn new(program: &'a Program, terms: &'a Terms, stop: &'a CancellationToken) -> Self {
         Self {
             program,
             terms,
@@ -103,7 +101,7 @@ impl<'a> Executor<'a> {
 
     fn add_work(&mut self, amount: usize) -> Option<()> {
         self.work += amount;
-        (self.work < MAX_WORK && !self.stop.load(Relaxed)).then_some(())
+        (self.work < MAX_WORK && !self.stop.is_cancelled()).then_some(())
     }
 
     fn execute_kind(&mut self, expr: &Expr) -> Option<TermId> {

@@ -9,11 +9,10 @@ mod obstacle;
 mod slices;
 mod symmetry;
 
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use fleetcheck_model::ir::Program;
-use fleetcheck_model::{Field, PropertyKind, ScalarsetLayout, StateChecksum};
+use fleetcheck_model::{CancellationToken, Field, PropertyKind, ScalarsetLayout, StateChecksum};
 
 pub use self::commands::RuleTerms;
 use self::commands::{ConditionTerms, Translator};
@@ -104,11 +103,11 @@ pub struct SymbolicModel {
 }
 
 impl SymbolicModel {
-    /// Once `stop` is set, the translation fails with an arbitrary obstacle.
+    /// Once `stop` is cancelled, the translation fails with an arbitrary obstacle.
     pub fn new(
         program: &Program,
         scalarsets: Option<&ScalarsetLayout>,
-        stop: &AtomicBool,
+        stop: &CancellationToken,
     ) -> Result<Self, Obstacle> {
         let fields = program.layout.get_fields();
         check_field_count(fields.len())?;

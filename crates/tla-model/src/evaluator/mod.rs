@@ -27,8 +27,8 @@ pub use mistakes::MistakeLog;
 pub use speculation::{BudgetPurpose, OptimizationSet};
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
+use fleetcheck_model::CancellationToken;
 use fleetcheck_tla::Builtin;
 
 use crate::code::{Code, Node, NodeKind, Register, Routines};
@@ -81,8 +81,8 @@ pub struct Evaluator {
     is_aborted: bool,
     /// By cell and mode, the value of a constant expression as a part of an action.
     constant_guards: rustc_hash::FxHashMap<(usize, guards::GuardMode), Fallible<bool>>,
-    pub stop: Arc<AtomicBool>,
-    /// The stop flag has ended an evaluation, so the caches may hold a partial result.
+    pub stop: CancellationToken,
+    /// The cancellation token has ended an evaluation, so the caches may hold a partial result.
     pub was_stopped: bool,
     /// A `Print` has been evaluated.
     pub has_printed: bool,
@@ -95,7 +95,7 @@ impl AsMut<StateReader> for Evaluator {
 }
 
 impl Evaluator {
-    pub fn new(routines: Routines, store: Store, stop: Arc<AtomicBool>) -> Self {
+    pub fn new(routines: Routines, store: Store, stop: CancellationToken) -> Self {
         let mut reader = StateReader::default();
         *reader.get_store() = store;
         Self {
@@ -152,7 +152,7 @@ impl Evaluator {
 
     /// Replaces the evaluator by `base`, an earlier copy of it, which frees the values of all later
     /// evaluations except for constants and `roots`.
-    /// Changes nothing if the stop flag is set meanwhile.
+    /// Changes nothing if the cancellation token is set meanwhile.
     pub fn revert_to<'a>(&mut self, mut base: Self, roots: impl Iterator<Item = &'a mut Value>) {
         let (source, mut copies) = (self.reader.get_store(), Default::default());
         let mut values = Vec::from_iter(roots);
@@ -197,7 +197,7 @@ impl Evaluator {
         Ok(())
     }
 
-    /// Fails if the stop flag is set or a limit is exceeded.
+    /// Fails if the cancellation token is set or a limit is exceeded.
     pub fn check_stop(&mut self) -> Fallible<()> {
         if self.step_count > self.step_limit
             || self.is_over_budget()
@@ -205,26 +205,26 @@ impl Evaluator {
         {
             return Err(Fault::Stopped);
         }
-        self.check_stop_flag()
+        self.check_cancellation()
     }
 
     /// Runs before every node, because a single node can take long.
     #[inline(always)]
-    fn check_stop_flag(&mut self) -> Fallible<()> {
-        if self.stop.load(Ordering::Relaxed) {
+    fn check_cancellation(&mut self) -> Fallible<()> {
+        if self.stop.is_cancelled() {
             self.was_stopped = true;
             return Err(Fault::Stopped);
         }
         Ok(())
     }
 
-    /// Runs an operation on the store that ends early once the stop flag is set.
+    /// Runs an operation on the store that ends early once the cancellation token is set.
     fn run_stoppable(
         &mut self,
-        operation: impl FnOnce(&mut Store, &AtomicBool) -> Fallible<Value>,
+        operation: impl FnOnce(&mut Store, &CancellationToken) -> Fallible<Value>,
     ) -> Fallible<Value> {
         let result = operation(self.reader.get_store(), &self.stop);
-        self.check_stop_flag().and(result)
+        self.check_cancellation().and(result)
     }
 
     /// Returns 0 if `set` is no set.
@@ -332,7 +332,7 @@ impl Evaluator {
                     self.next_growth_check = self.step_count + GROWTH_INTERVAL;
                     self.reader.get_store().grow_large_table(&self.stop);
                 }
-                self.check_stop_flag()?;
+                self.check_cancellation()?;
                 let stack_length = self.get_store().stack.len();
                 let result = (node.handler)(self, node);
                 debug_assert!(

@@ -1,12 +1,11 @@
 //! The engine's view of a specification that runs on memoized evaluation.
 
 use std::ops::Range;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use fleetcheck_model::{
-    Description, Expander, Expansion, FailureId, Learner, MemoryAccount, Model, Outcome,
-    PropertyKind, convert_to_rank,
+    CancellationToken, Description, Expander, Expansion, FailureId, Learner, MemoryAccount, Model,
+    Outcome, PropertyKind, convert_to_rank,
 };
 
 use super::machine::Machine;
@@ -162,7 +161,7 @@ pub struct TlaExpander {
     profiled_step_count: u64,
     /// Those of discarded machines.
     remarks: Vec<String>,
-    stop: Arc<AtomicBool>,
+    stop: CancellationToken,
     /// The step counts at which the budget of `machine` begins and ends.
     budget: Option<Range<u64>>,
 }
@@ -306,7 +305,7 @@ impl Expander for TlaExpander {
         old[..old.len() - 1] == new[..new.len() - 1]
     }
 
-    fn set_stop_flag(&mut self, stop: Arc<AtomicBool>) {
+    fn set_cancellation_token(&mut self, stop: CancellationToken) {
         (self.stop, self.machine) = (stop, None);
     }
 

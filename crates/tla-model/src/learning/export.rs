@@ -2,9 +2,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use fleetcheck_model::{DecisionTree, Exit, Selector, SharedTree};
+use fleetcheck_model::{CancellationToken, DecisionTree, Exit, Selector, SharedTree};
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -92,7 +91,7 @@ pub struct Exporter<'a> {
     /// By cell, its last export.
     pub exported: &'a mut Vec<Option<SharedTree>>,
     /// Once it is set, the remaining subtrees are unknown.
-    pub stop: &'a AtomicBool,
+    pub stop: &'a CancellationToken,
 }
 
 impl Exporter<'_> {
@@ -108,7 +107,7 @@ impl Exporter<'_> {
             return tree.clone();
         }
         let tree = grow_stack(|| match node {
-            _ if self.stop.load(Relaxed) => DecisionTree::Unknown,
+            _ if self.stop.is_cancelled() => DecisionTree::Unknown,
             TreeNode::Unknown => DecisionTree::Unknown,
             TreeNode::Empty => DecisionTree::Empty,
             TreeNode::Fault(_) if hides_exits => DecisionTree::Unknown,

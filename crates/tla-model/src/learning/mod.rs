@@ -6,10 +6,8 @@ mod reached;
 mod speculation;
 
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
-use fleetcheck_model::{DecisionTrees, Learner, LearningError, SharedTree};
+use fleetcheck_model::{CancellationToken, DecisionTrees, Learner, LearningError, SharedTree};
 
 use self::export::{Exporter, FieldTable, TreeInterner};
 use self::reached::ReachedCodes;
@@ -225,7 +223,7 @@ impl Learner for TreeLearner {
     fn learn_states(
         &mut self,
         states: &[u64],
-        stop: &Arc<AtomicBool>,
+        stop: &CancellationToken,
     ) -> Result<bool, LearningError> {
         self.runner.evaluator.stop = stop.clone();
         let word_count = self.runner.evaluator.reader.get_layout().word_count;
@@ -276,7 +274,7 @@ impl Learner for TreeLearner {
         }
     }
 
-    fn export_trees(&mut self, stop: &AtomicBool) -> DecisionTrees {
+    fn export_trees(&mut self, stop: &CancellationToken) -> DecisionTrees {
         let (runner, tasks) = (&self.runner, &self.runner.tasks);
         self.interner.remove_unused_trees();
         let is_first = self.exported.is_empty();

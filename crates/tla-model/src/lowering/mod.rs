@@ -7,9 +7,8 @@ mod overflow_search;
 mod sampling;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use fleetcheck_model::{FailureId, Model};
+use fleetcheck_model::{CancellationToken, FailureId, Model};
 use fleetcheck_tla::{Diagnostic, Result, Specification, State};
 use rustc_hash::FxHashSet;
 
@@ -175,7 +174,7 @@ pub fn lower_specification(
         }
     };
     // A stopped evaluation must not decide the layout.
-    if options.stop.load(Ordering::Relaxed) {
+    if options.stop.is_cancelled() {
         return Err(describe_fault(Fault::Stopped));
     }
     let has_late_values = open_samples
@@ -203,7 +202,7 @@ pub fn lower_specification(
 }
 
 /// Whether short random walks evaluate a `Print`. The result depends on `specification` alone.
-pub fn is_print_sampled(specification: &Specification, stop: &Arc<AtomicBool>) -> bool {
+pub fn is_print_sampled(specification: &Specification, stop: &CancellationToken) -> bool {
     let options = SystemOptions {
         checks_liveness: false,
         uses_symmetry: false,
@@ -220,7 +219,7 @@ pub fn is_print_sampled(specification: &Specification, stop: &Arc<AtomicBool>) -
 }
 
 /// Whether every path is known to have a fair continuation, because each fair action consists of actions of `Next`.
-pub fn is_machine_closed(specification: &Specification, stop: &Arc<AtomicBool>) -> bool {
+pub fn is_machine_closed(specification: &Specification, stop: &CancellationToken) -> bool {
     let options = SystemOptions {
         checks_liveness: true,
         uses_symmetry: false,

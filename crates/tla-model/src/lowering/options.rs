@@ -1,9 +1,8 @@
 //! The options of a lowering, and the samples that the lowerings of one run share.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use fleetcheck_model::Throttle;
+use fleetcheck_model::{CancellationToken, Throttle};
 
 use super::layout_samples::LayoutSamples;
 use crate::system::SystemOptions;
@@ -47,7 +46,7 @@ pub struct LoweringOptions {
     pub sample_cache: Arc<SampleCache>,
     /// Paces the overflow search.
     pub throttle: Option<Arc<Throttle>>,
-    pub stop: Arc<AtomicBool>,
+    pub stop: CancellationToken,
 }
 
 impl LoweringOptions {

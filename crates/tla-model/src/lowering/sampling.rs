@@ -339,7 +339,7 @@ impl<'a> Sampler<'a> {
     }
 
     /// Ends the sampling if one expansion has far exceeded `byte_limit`, and keeps only the values
-    /// of the states. Every thread would copy the others, and no stop flag interrupts a copy.
+    /// of the states. Every thread would copy the others, and no cancellation token interrupts a copy.
     fn discard_temporary_values(&mut self) {
         if self.evaluator.count_bytes() > self.byte_limit + MAX_SAMPLE_BYTES / 2
             && let Some(base) = self.base.take()

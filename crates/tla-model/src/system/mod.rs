@@ -3,9 +3,7 @@
 pub mod handlers;
 pub mod profile;
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-
+use fleetcheck_model::CancellationToken;
 use fleetcheck_tla::{
     Behavior, Binder, Builtin, DefinitionId, Diagnostic, Expr, Named, Result, Specification,
 };
@@ -60,7 +58,7 @@ pub fn compile_system(
     specification: &Specification,
     behavior: &Behavior,
     options: SystemOptions,
-    stop: &Arc<AtomicBool>,
+    stop: &CancellationToken,
 ) -> Result<(System, Evaluator)> {
     let mut compiler = Compiler::new(specification);
     compiler.order_sites.is_closed = !options.uses_symmetry || specification.symmetry.is_empty();

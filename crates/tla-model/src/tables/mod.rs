@@ -14,7 +14,6 @@ mod learning;
 mod table;
 
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_model::announce_allocation;
 use rustc_hash::FxHashSet;
@@ -86,7 +85,7 @@ impl TableContext<'_> {
     pub fn announce_growth(&mut self, bytes: usize) -> Fallible<()> {
         announce_allocation(bytes);
         let evaluator = &mut self.runner.evaluator;
-        if bytes > 0 && evaluator.stop.load(Relaxed) {
+        if bytes > 0 && evaluator.stop.is_cancelled() {
             evaluator.was_stopped = true;
             return Err(Fault::Stopped);
         }

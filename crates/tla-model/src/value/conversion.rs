@@ -1,8 +1,6 @@
 //! Conversion from and to the values of the front end.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
-use fleetcheck_model::announce_allocation;
+use fleetcheck_model::{CancellationToken, announce_allocation};
 use fleetcheck_tla::{TREE_SIZE_LIMIT, Value as SourceValue};
 use rustc_hash::FxHashMap;
 
@@ -89,14 +87,14 @@ pub fn check_tree_sizes(
         .ok_or(Fault::SetSize)
 }
 
-/// Returns `value` of `source` as a value of `target`, or `None` once `stop` is set. `copies` has the
+/// Returns `value` of `source` as a value of `target`, or `None` once `stop` is cancelled. `copies` has the
 /// results of earlier calls.
 pub fn copy_value(
     source: &Store,
     target: &mut Store,
     value: Value,
     copies: &mut FxHashMap<Value, Value>,
-    stop: &AtomicBool,
+    stop: &CancellationToken,
 ) -> Option<Value> {
     if let Some(&copy) = copies.get(&value) {
         return Some(copy);
@@ -122,7 +120,7 @@ pub fn copy_value(
     if copies.len().is_multiple_of(COPY_POLL_INTERVAL) {
         target.grow_large_table(stop);
     }
-    if stop.load(Relaxed) {
+    if stop.is_cancelled() {
         return None;
     }
     let copy = match domain {

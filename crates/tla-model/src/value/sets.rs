@@ -1,7 +1,6 @@
 //! Operators that test or build finite sets.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-
+use fleetcheck_model::CancellationToken;
 use itertools::Itertools;
 
 use super::{Store, Value};
@@ -17,11 +16,11 @@ fn check_size(size: Option<usize>) -> Fallible<usize> {
 
 /// Runs before each element of a set that may take seconds to build.
 #[inline]
-fn poll_stop(store: &mut Store, stop: &AtomicBool) -> Fallible<()> {
+fn poll_stop(store: &mut Store, stop: &CancellationToken) -> Fallible<()> {
     if store.stack.len().is_multiple_of(GROWTH_INTERVAL) {
         store.grow_large_table(stop);
     }
-    match stop.load(Ordering::Relaxed) {
+    match stop.is_cancelled() {
         true => Err(Fault::Stopped),
         false => Ok(()),
     }
@@ -155,7 +154,11 @@ pub fn create_range(store: &mut Store, low: i32, high: i32) -> Fallible<Value> {
     Ok(store.finish_sorted_set(start))
 }
 
-pub fn create_power_set(store: &mut Store, set: Value, stop: &AtomicBool) -> Fallible<Value> {
+pub fn create_power_set(
+    store: &mut Store,
+    set: Value,
+    stop: &CancellationToken,
+) -> Fallible<Value> {
     let elements = store.get_elements(set)?.to_vec();
     check_size(1usize.checked_shl(elements.len() as u32))?;
     let start = store.stack.len();
@@ -174,7 +177,7 @@ pub fn create_product(
     store: &mut Store,
     domain: Value,
     factors: &[Value],
-    stop: &AtomicBool,
+    stop: &CancellationToken,
 ) -> Fallible<Value> {
     let mut size = Some(1usize);
     for &factor in factors {
@@ -247,7 +250,8 @@ mod tests {
 
     #[test]
     fn the_stop_flag_ends_the_construction_of_a_set() {
-        let (store, stop) = (&mut Store::default(), &AtomicBool::new(true));
+        let (store, stop) = (&mut Store::default(), &CancellationToken::default());
+        stop.cancel();
         let set = store.get_index_set(3);
         assert_eq!(create_power_set(store, set, stop), Err(Fault::Stopped));
         assert_eq!(

@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use fleetcheck_model::{
-    DecisionTree, DecisionTrees, Expansion, Instance, Learner, LearningError, Model, Outcome,
-    SharedTree,
+    CancellationToken, DecisionTree, DecisionTrees, Expansion, Instance, Learner, LearningError,
+    Model, Outcome, SharedTree,
 };
 use fleetcheck_sets::{Plan, Predicate, SetContext, SetId, SetSpace, SymbolicModel};
 use fleetcheck_tla::Value;
@@ -44,7 +43,7 @@ impl Learner for TestLearner {
     fn learn_states(
         &mut self,
         states: &[u64],
-        stop: &Arc<AtomicBool>,
+        stop: &CancellationToken,
     ) -> Result<bool, LearningError> {
         match !self.has_exported {
             true => Ok(false),
@@ -58,7 +57,7 @@ impl Learner for TestLearner {
         }
     }
 
-    fn export_trees(&mut self, stop: &AtomicBool) -> DecisionTrees {
+    fn export_trees(&mut self, stop: &CancellationToken) -> DecisionTrees {
         self.has_exported = true;
         let mut trees = self.learner.export_trees(stop);
         for tree in trees.rules.iter_mut().filter(|_| self.omits_read) {
@@ -115,8 +114,14 @@ impl Sets {
         let plan = Plan::create_random(&symbolic, seed);
         Some(Self {
             core_mask: plan.get_core_mask(model.get_description()),
-            context: Arc::new(SetSpace::new(symbolic, &plan, 256 << 20, Arc::default(), 1))
-                .create_context(),
+            context: Arc::new(SetSpace::new(
+                symbolic,
+                &plan,
+                256 << 20,
+                CancellationToken::default(),
+                1,
+            ))
+            .create_context(),
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fleetcheck_model::{Expansion, Instance, Model, Outcome};
+use fleetcheck_model::{CancellationToken, Expansion, Instance, Model, Outcome};
 use fleetcheck_tla::Value::{Bool, Int};
 use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specification};
 
@@ -184,8 +184,10 @@ fn a_stop_ends_the_export_of_decision_trees() {
         lower_definitions(definitions, "INIT Init NEXT Next", Default::default()).get_model();
     for is_stopped in [false, true] {
         let mut learner = model.create_learner().unwrap();
-        (learner.learn_states(&get_start_state(&*model), &Arc::default())).unwrap();
-        let rules = learner.export_trees(&is_stopped.into()).rules;
+        (learner.learn_states(&get_start_state(&*model), &CancellationToken::default())).unwrap();
+        let stop = CancellationToken::default();
+        stop.set_aborted(is_stopped);
+        let rules = learner.export_trees(&stop).rules;
         assert_eq!(
             *rules[0] == fleetcheck_model::DecisionTree::Unknown,
             is_stopped

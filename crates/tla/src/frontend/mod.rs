@@ -9,9 +9,8 @@ mod values;
 
 use std::sync::OnceLock;
 
-use fleetcheck_frontend::{
-    Oracle, Outline, PropertyKind, SourceError, Sources, StopFlag, Violation,
-};
+use fleetcheck_frontend::{Oracle, Outline, PropertyKind, SourceError, Sources, Violation};
+use fleetcheck_model::CancellationToken;
 use indexmap::IndexSet;
 
 pub use self::values::{export_value, import_value};
@@ -32,10 +31,10 @@ pub struct CheckedSpecification {
 }
 
 impl CheckedSpecification {
-    pub fn load(sources: &Sources, stop: &StopFlag) -> Result<Self, SourceError> {
+    pub fn load(sources: &Sources, stop: &CancellationToken) -> Result<Self, SourceError> {
         let specification =
             load_sources(sources, stop).map_err(|error| SourceError(error.report))?;
-        let interpreter = Interpreter::with_stop_flag(&specification, stop.clone());
+        let interpreter = Interpreter::with_cancellation_token(&specification, stop.clone());
         let behavior = specification.behavior.as_ref();
         let actions = behavior.map(|it| Interpreter::list_actions(&specification, &it.next));
         let enclosing =
@@ -50,7 +49,7 @@ impl CheckedSpecification {
         })
     }
 
-    pub fn create_oracle(&self, stop: &StopFlag) -> Box<dyn Oracle + '_> {
+    pub fn create_oracle(&self, stop: &CancellationToken) -> Box<dyn Oracle + '_> {
         Box::new(oracle::TlaOracle::new(self, stop))
     }
 
@@ -65,10 +64,11 @@ impl CheckedSpecification {
     }
 
     /// Evaluates the assumptions, unless an earlier call has succeeded.
-    pub fn check_assumptions(&self, stop: &StopFlag) -> Result<(), SourceError> {
+    pub fn check_assumptions(&self, stop: &CancellationToken) -> Result<(), SourceError> {
         if self.assumption_lines.get().is_none() {
-            let interpreter = Interpreter::with_stop_flag(&self.specification, stop.clone())
-                .record_output(IndexSet::new());
+            let interpreter =
+                Interpreter::with_cancellation_token(&self.specification, stop.clone())
+                    .record_output(IndexSet::new());
             (interpreter.check_assumptions())
                 .map_err(|error| self.specification.report_error(&error))?;
             _ = self.assumption_lines.set(interpreter.take_output());
@@ -77,8 +77,8 @@ impl CheckedSpecification {
     }
 
     /// Fails if the initial predicate has an error other than a limit.
-    pub fn check_initial_predicate(&self, stop: &StopFlag) -> Result<(), SourceError> {
-        let interpreter = Interpreter::with_stop_flag(&self.specification, stop.clone());
+    pub fn check_initial_predicate(&self, stop: &CancellationToken) -> Result<(), SourceError> {
+        let interpreter = Interpreter::with_cancellation_token(&self.specification, stop.clone());
         match interpreter.visit_initial_states(&mut |_| Ok(())) {
             Err(error) if !error.is_limit() => Err(self.specification.report_error(&error)),
             _ => Ok(()),
@@ -89,11 +89,11 @@ impl CheckedSpecification {
     pub fn check_postconditions(
         &self,
         counts: SearchCounts,
-        stop: &StopFlag,
+        stop: &CancellationToken,
     ) -> Result<Option<Violation>, SourceError> {
         let specification = &self.specification.bind_counts(counts);
-        let interpreter =
-            Interpreter::with_stop_flag(specification, stop.clone()).record_output(IndexSet::new());
+        let interpreter = Interpreter::with_cancellation_token(specification, stop.clone())
+            .record_output(IndexSet::new());
         let failure = (specification.postconditions.iter())
             .map(|Named { name, formula }| {
                 (name, interpreter.evaluate_predicate(formula, None, None))
@@ -119,14 +119,18 @@ impl CheckedSpecification {
     }
 
     /// Returns the first error in the initial predicate, or in a property of an initial state.
-    pub fn find_initial_error(&self, stop: &StopFlag) -> Option<SourceError> {
+    pub fn find_initial_error(&self, stop: &CancellationToken) -> Option<SourceError> {
         let errors = oracle::TlaOracle::new(self, stop).list_errors(None);
         Some(self.specification.report_error(errors.first()?))
     }
 
     /// Returns a limit or an unsupported feature that is met in `state` or its successors or, if
     /// there is no `state`, in the initial states.
-    pub fn find_limit(&self, state: Option<&[Value]>, stop: &StopFlag) -> Option<SourceError> {
+    pub fn find_limit(
+        &self,
+        state: Option<&[Value]>,
+        stop: &CancellationToken,
+    ) -> Option<SourceError> {
         let errors = oracle::TlaOracle::new(self, stop).list_errors(state);
         Some(
             self.specification

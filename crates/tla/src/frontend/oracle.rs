@@ -2,8 +2,9 @@
 
 use fleetcheck_frontend::{
     self as neutral, Cause, ConditionId, Conjunct, Effect, EvaluationError, Firing, Form, Formula,
-    Outline, Property, StopFlag,
+    Outline, Property,
 };
+use fleetcheck_model::CancellationToken;
 use indexmap::IndexMap;
 use itertools::Itertools;
 use rustc_hash::FxBuildHasher;
@@ -111,7 +112,7 @@ fn list_properties(checked: &CheckedSpecification, conditions: &mut Vec<Expr>) -
 }
 
 impl<'a> TlaOracle<'a> {
-    pub fn new(checked: &'a CheckedSpecification, stop: &StopFlag) -> Self {
+    pub fn new(checked: &'a CheckedSpecification, stop: &CancellationToken) -> Self {
         let specification = &checked.specification;
         let mut conditions = Vec::new();
         let properties = list_properties(checked, &mut conditions);
@@ -129,7 +130,7 @@ impl<'a> TlaOracle<'a> {
         Self {
             checked,
             specification,
-            interpreter: Interpreter::with_stop_flag(specification, stop.clone()),
+            interpreter: Interpreter::with_cancellation_token(specification, stop.clone()),
             fairness: fairness.collect(),
             conditions,
             properties,

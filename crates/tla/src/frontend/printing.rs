@@ -4,7 +4,8 @@
 use std::cell::LazyCell;
 use std::time::{Duration, Instant};
 
-use fleetcheck_frontend::{PrintedText, StopFlag};
+use fleetcheck_frontend::PrintedText;
+use fleetcheck_model::CancellationToken;
 use indexmap::IndexMap;
 
 use super::CheckedSpecification;
@@ -126,7 +127,7 @@ impl CheckedSpecification {
         timeout: Duration,
         (path, has_failed): (&[State], bool),
         may_print_later: &dyn Fn() -> bool,
-        stop: &StopFlag,
+        stop: &CancellationToken,
     ) -> PrintedText {
         let with_level = self.specification.add_printed_level();
         let specification = with_level.as_ref().unwrap_or(&self.specification);
@@ -150,8 +151,8 @@ impl CheckedSpecification {
             .assumption_lines
             .get()
             .expect("the assumptions were checked");
-        let interpreter =
-            Interpreter::with_stop_flag(specification, stop.clone()).record_output(lines.clone());
+        let interpreter = Interpreter::with_cancellation_token(specification, stop.clone())
+            .record_output(lines.clone());
         let printer = Printer {
             specification,
             interpreter,

@@ -17,9 +17,9 @@ mod text;
 mod unchanged;
 mod validation;
 
-use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 
+use fleetcheck_model::CancellationToken;
 use indexmap::IndexSet;
 use itertools::Itertools;
 use parking_lot::ReentrantMutex;
@@ -41,7 +41,7 @@ pub struct Interpreter<'a> {
     actions: Vec<OnceLock<Vec<ActionId>>>,
     /// The callers of each definition, once they are known.
     callers: Vec<OnceLock<Callers>>,
-    stop: Arc<AtomicBool>,
+    stop: CancellationToken,
     /// If given, records what is printed.
     output: Option<Mutex<text::Output>>,
 }
@@ -52,11 +52,14 @@ fn view_state(state: Option<&[Value]>) -> StateView<'_> {
 
 impl<'a> Interpreter<'a> {
     pub fn new(specification: &'a Specification) -> Self {
-        Self::with_stop_flag(specification, Arc::default())
+        Self::with_cancellation_token(specification, CancellationToken::default())
     }
 
-    /// Evaluations fail with `ErrorKind::Exhausted` once `stop` is set.
-    pub fn with_stop_flag(specification: &'a Specification, stop: Arc<AtomicBool>) -> Self {
+    /// Evaluations fail with `ErrorKind::Exhausted` once `stop` is cancelled.
+    pub fn with_cancellation_token(
+        specification: &'a Specification,
+        stop: CancellationToken,
+    ) -> Self {
         Self {
             specification,
             constants: vec![OnceLock::new(); specification.definitions.len()],
@@ -231,7 +234,7 @@ impl<'a> Interpreter<'a> {
     }
 
     pub fn is_stopped(&self) -> bool {
-        self.stop.load(std::sync::atomic::Ordering::Relaxed)
+        self.stop.is_cancelled()
     }
 
     /// Lists the actions of `next` in source order.

@@ -5,9 +5,8 @@ mod conversions;
 mod sequences;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use fleetcheck_model::announce_allocation;
+use fleetcheck_model::{CancellationToken, announce_allocation};
 use itertools::Itertools;
 
 pub use self::comparison::*;
@@ -42,19 +41,19 @@ pub(crate) fn list_factors(factors: &[Value]) -> Result<Vec<Arc<[Value]>>> {
     (sets.take_while_inclusive(|it| it.as_ref().is_ok_and(|set| !set.is_empty()))).collect()
 }
 
-/// Fails once `stop` is set.
+/// Fails once `stop` is cancelled.
 #[inline]
-pub(crate) fn check_stop(stop: &AtomicBool) -> Result<()> {
-    match stop.load(Ordering::Relaxed) {
+pub(crate) fn check_stop(stop: &CancellationToken) -> Result<()> {
+    match stop.is_cancelled() {
         true => Err(Diagnostic::create(ErrorKind::Exhausted, None, "stopped")),
         false => Ok(()),
     }
 }
 
-/// Returns the set of `elements`, which are ascending, unless `stop` is set meanwhile.
+/// Returns the set of `elements`, which are ascending, unless `stop` is cancelled meanwhile.
 pub(crate) fn collect_set(
     elements: impl Iterator<Item = Value>,
-    stop: &AtomicBool,
+    stop: &CancellationToken,
 ) -> Result<Value> {
     let elements = elements.map(|element| check_stop(stop).map(|()| element));
     Ok(Value::Set(elements.try_collect()?))
@@ -88,7 +87,7 @@ pub fn apply_builtin(
     builtin: Builtin,
     operands: &[Value],
     symbols: &SymbolTable,
-    stop: &AtomicBool,
+    stop: &CancellationToken,
 ) -> Result<Value> {
     use Builtin::*;
     announce_allocation(count_copied_elements(builtin, operands) * size_of::<Value>());

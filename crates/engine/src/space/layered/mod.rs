@@ -60,7 +60,7 @@ impl LayeredSpace {
         (lease, memory_limit): (&Arc<MemoryLease>, u64),
         thread_count: usize,
     ) -> Self {
-        let stop = Arc::clone(&compiled.stop.flag);
+        let stop = compiled.stop.clone();
         Self {
             compiled: Arc::clone(compiled),
             sets: Arc::new(SetSpace::new(

@@ -11,8 +11,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use fleetcheck_engine::{Resources, WalkProgress};
-use fleetcheck_frontend::StopFlag;
-use fleetcheck_model::memory_shares;
+use fleetcheck_model::{CancellationToken, memory_shares};
 use fleetcheck_simulation::{
     DEFAULT_MAX_DEPTH, Finding, WalkContext, WalkOptions, WalkProblem, WalkStatistics, Walker,
 };
@@ -60,7 +59,7 @@ struct Shared {
     thread_count: usize,
     memory_limit: u64,
     start_time: Instant,
-    stop: StopFlag,
+    stop: CancellationToken,
     /// Selects the seed, so that members take different walks.
     member: AtomicU64,
     has_peers: AtomicBool,
@@ -71,7 +70,7 @@ struct Shared {
 
 impl BackgroundWalks {
     pub fn start(job: &Job, resources: &Resources) -> Self {
-        let (stop, early_violation) = (StopFlag::default(), Arc::default());
+        let (stop, early_violation) = (CancellationToken::default(), Arc::default());
         let required_walks =
             needs_required_walks(job).then(|| RequiredWalks::start(job, &early_violation));
         let shared = Arc::new(Shared {
@@ -123,7 +122,7 @@ impl BackgroundWalks {
     pub fn complete_required_walks(
         &self,
         state_count: u128,
-        stop: &StopFlag,
+        stop: &CancellationToken,
     ) -> Result<(), JobError> {
         match self
             .1
@@ -149,7 +148,7 @@ impl BackgroundWalks {
     }
 
     pub fn stop_timed_walks(&self) {
-        self.0.stop.store(true, Relaxed);
+        self.0.stop.cancel();
     }
 
     fn stop_walks(&self) {
@@ -265,7 +264,7 @@ impl Shared {
         let rate = TIME_SHARE * self.thread_count as f64;
         loop {
             let earned_micros = self.start_time.elapsed().mul_f64(rate).as_micros() as u64;
-            if self.stop.load(Relaxed) {
+            if self.stop.is_cancelled() {
                 return Err(JobError::Stopped);
             } else if self.is_member_idle.load(Relaxed) {
                 return Ok(work());
@@ -290,7 +289,7 @@ impl Shared {
         let (outcome, next_batch) = (&OnceLock::new(), &AtomicU64::new(0));
         let run_thread = move |index: usize| {
             let mut walker = None;
-            while outcome.get().is_none() && !self.stop.load(Relaxed) {
+            while outcome.get().is_none() && !self.stop.is_cancelled() {
                 if index >= busy_count && !self.is_member_idle.load(Relaxed) {
                     walker = None;
                     std::thread::sleep(10 * SLICE);

@@ -5,12 +5,11 @@
 //! violation that any attempt of a run finds is found by every attempt that finishes.
 
 use std::cell::RefCell;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex, OnceLock};
 use std::time::Duration;
 
 use fleetcheck_engine::Counterexample;
-use fleetcheck_frontend::StopFlag;
+use fleetcheck_model::CancellationToken;
 use fleetcheck_simulation::{
     WalkContext, WalkOptions, WalkProblem, WalkSequence, cut_at_first_failure,
     shrink_counterexample,
@@ -18,8 +17,7 @@ use fleetcheck_simulation::{
 
 use super::{EarlyViolationSlot, compute_max_depth, create_thread_builder};
 use crate::conclusion::simulation::select_violation;
-use crate::stop::run_until_stopped;
-use crate::{Job, JobError, RunResult};
+use crate::{Job, JobError, MODEL_STACK_BYTES, RunResult};
 
 /// A search that finds a violation sooner takes no walks.
 const START_DELAY: Duration = Duration::from_millis(100);
@@ -55,7 +53,7 @@ struct Quota {
 }
 
 pub(super) struct RequiredWalks {
-    /// Its stop flag ends only the walks.
+    /// Its cancellation token ends only the walks.
     job: Job,
     early_violation: Arc<EarlyViolationSlot>,
     quota: Mutex<Quota>,
@@ -68,7 +66,7 @@ impl RequiredWalks {
     pub fn start(job: &Job, early_violation: &Arc<EarlyViolationSlot>) -> Arc<Self> {
         let walks = Arc::new(Self {
             job: Job {
-                stop: StopFlag::default(),
+                stop: CancellationToken::default(),
                 ..job.clone()
             },
             early_violation: early_violation.clone(),
@@ -89,11 +87,11 @@ impl RequiredWalks {
         self.update_quota(|it| it.step_count = it.step_count.max(compute_quota(state_count)));
     }
 
-    /// Returns once the walks of a search of `state_count` states have ended, or `stop` is set.
+    /// Returns once the walks of a search of `state_count` states have ended, or `stop` is cancelled.
     pub fn complete_walks(
         self: &Arc<Self>,
         state_count: u128,
-        stop: &StopFlag,
+        stop: &CancellationToken,
     ) -> Result<(), JobError> {
         if compute_quota(state_count) == 0 {
             return Ok(());
@@ -101,11 +99,11 @@ impl RequiredWalks {
         self.raise_quota(state_count);
         self.update_quota(|quota| quota.is_final = true);
         let walks = Arc::clone(self);
-        run_until_stopped(stop, move || walks.run_walks_once())
+        stop.run_until_cancelled(MODEL_STACK_BYTES, move |_| walks.run_walks_once())
     }
 
     pub fn stop_walks(&self) {
-        self.update_quota(|_| self.job.stop.store(true, Relaxed));
+        self.update_quota(|_| self.job.stop.cancel());
     }
 
     fn update_quota(&self, update: impl FnOnce(&mut Quota)) {
@@ -115,7 +113,7 @@ impl RequiredWalks {
 
     /// Waits until the quota exceeds `cost`, and returns false if it never will.
     fn wait_for_quota(&self, cost: u64) -> Result<bool, JobError> {
-        let is_stopped = || self.job.stop.load(Relaxed);
+        let is_stopped = || self.job.stop.is_cancelled();
         let is_pending = |it: &mut Quota| cost >= it.step_count && !it.is_final && !is_stopped();
         let quota = (self.quota.lock())
             .and_then(|quota| self.quota_changed.wait_while(quota, is_pending))
@@ -147,7 +145,7 @@ impl RequiredWalks {
 
     fn find_violation(&self) -> Result<(), JobError> {
         let result = self.run_sequence();
-        match self.job.stop.load(Relaxed) {
+        match self.job.stop.is_cancelled() {
             true => Err(JobError::Stopped),
             false => result,
         }

@@ -8,11 +8,12 @@ mod rules;
 mod trees;
 mod updates;
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use fleetcheck_model::{Learner, LearningError, Model, Outcome, StateChecksum, convert_to_rank};
+use fleetcheck_model::{
+    CancellationToken, Learner, LearningError, Model, Outcome, StateChecksum, convert_to_rank,
+};
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
@@ -68,7 +69,7 @@ impl Session {
         self.learner.complete_trees();
     }
 
-    pub fn learn_states(&mut self, states: &[u64], stop: &Arc<AtomicBool>) -> SetResult<bool> {
+    pub fn learn_states(&mut self, states: &[u64], stop: &CancellationToken) -> SetResult<bool> {
         Ok(self.learner.learn_states(states, stop)?)
     }
 }
@@ -94,7 +95,7 @@ impl Learning {
                 session,
                 previous,
                 MAX_TRANSLATION_WORK,
-                &AtomicBool::new(false),
+                &CancellationToken::default(),
             )
             .ok_or(SetError::LargeDecisionTrees)?;
         if model.check_term_depth().is_err() {
@@ -109,7 +110,7 @@ impl Learning {
         session: &mut Session,
         previous: &SymbolicModel,
         max_work: usize,
-        stop: &AtomicBool,
+        stop: &CancellationToken,
     ) -> Option<SymbolicModel> {
         let start = Instant::now();
         let trees = session.learner.export_trees(stop);
@@ -185,7 +186,7 @@ impl SymbolicModel {
     pub fn learn_model(
         model: &dyn Model,
         mut learner: Box<dyn Learner>,
-        stop: &Arc<AtomicBool>,
+        stop: &CancellationToken,
     ) -> Result<Self, Obstacle> {
         let description = model.get_description();
         let fields = description.fields.clone();
@@ -235,7 +236,7 @@ impl SymbolicModel {
                 MAX_FIRST_TRANSLATION_WORK,
                 stop,
             )
-            .ok_or_else(|| match stop.load(Relaxed) {
+            .ok_or_else(|| match stop.is_cancelled() {
                 true => Obstacle::Stopped,
                 false => Obstacle::LargeDecisionTrees,
             })?;

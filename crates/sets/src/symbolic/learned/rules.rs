@@ -2,9 +2,10 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
-use fleetcheck_model::{DecisionTree, DecisionTrees, Exit, Selector, SharedTree};
+use fleetcheck_model::{
+    CancellationToken, DecisionTree, DecisionTrees, Exit, Selector, SharedTree,
+};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
@@ -48,7 +49,7 @@ impl LearnedTerms {
         trees: &DecisionTrees,
         cache: &mut VersionCache,
         max_work: usize,
-        stop: &AtomicBool,
+        stop: &CancellationToken,
     ) -> Option<Self> {
         let update_count: usize = cache.updates.iter().map(RuleUpdates::count_entries).sum();
         let entry_counts = [

@@ -4,10 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fleetcheck_model::ir::Operator;
-use fleetcheck_model::{DecisionTree, Exit, Selector, SharedTree};
+use fleetcheck_model::{CancellationToken, DecisionTree, Exit, Selector, SharedTree};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
@@ -117,13 +116,13 @@ pub struct TreeTranslator<'a> {
     /// The nodes and cases that may still be translated. At 0, the results are meaningless.
     pub budget: &'a Cell<usize>,
     /// Once it is set, `budget` becomes 0.
-    pub stop: &'a AtomicBool,
+    pub stop: &'a CancellationToken,
 }
 
 impl TreeTranslator<'_> {
     /// Returns whether some of the budget is left.
     pub fn charge_work(&self, work: usize) -> bool {
-        let work = if self.stop.load(Relaxed) {
+        let work = if self.stop.is_cancelled() {
             usize::MAX
         } else {
             work

@@ -1,7 +1,7 @@
 //! The steps between cores, for a caller that stores them and follows them backwards many times.
 
 use crate::operations::cores::{list_core_steps, read_labels};
-use crate::operations::events::Source;
+use crate::operations::event_store::Source;
 use crate::operations::{action, algebra, backward, learning};
 use crate::term::{Shape, TermId};
 use crate::{RuleSelection, SetContext, SetId, SetResult, SetSpace};

@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 
-use crate::modules::ParsedModule;
+use crate::parsed_module::ParsedModule;
 use crate::syntax::ast::Definition;
 use crate::syntax::lexer::{Token, TokenKind};
 use crate::{SourceFile, Span};

@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::config::{Config, Override, Replacement};
-use crate::modules::{ModuleSet, ParsedModule};
+use crate::modules::ModuleSet;
+use crate::parsed_module::ParsedModule;
 use crate::spelling::{is_misspelling, is_similar_name};
 use crate::syntax::ast::Unit;
 use crate::syntax::lexer::{Token, TokenKind, tokenize_text};

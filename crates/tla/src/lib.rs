@@ -19,6 +19,7 @@ mod limits;
 mod load;
 mod modules;
 mod operators;
+mod parsed_module;
 mod pluscal;
 mod resolve;
 mod rewrite;

@@ -13,7 +13,6 @@ use fleetcheck_cluster::{NodeId, RunId};
 use itertools::Itertools;
 
 use super::faults::FaultHistory;
-use super::page::Outage;
 use crate::output::text::format_headline;
 use crate::output::values::list_changed_options;
 use crate::progress::ProgressHistory;
@@ -22,6 +21,12 @@ use crate::progress::ProgressHistory;
 const LISTED_RUN_COUNT: usize = 30;
 /// The latest submissions among which the runs that ended last are selected.
 const EXAMINED_RUN_COUNT: usize = 2000;
+
+/// Why no leader answers.
+pub struct Outage {
+    pub error: ClientError,
+    pub silent_nodes: Vec<(NodeId, NodeConfig)>,
+}
 
 pub struct ListedRun {
     pub summary: RunSummary,

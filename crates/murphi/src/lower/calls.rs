@@ -2,7 +2,7 @@
 
 use fleetcheck_model::ir::{Expr, Label, Location, Operator};
 
-use super::expressions::{attach_prelude, compare_constant};
+use super::constructors::{attach_prelude, compare_constant};
 
 use super::Lowerer;
 use super::storage::{Binding, Capture, undefine_slots};

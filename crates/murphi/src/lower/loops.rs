@@ -3,7 +3,7 @@
 use fleetcheck_model::ir::{Expr, Operator};
 
 use super::Lowerer;
-use super::expressions::{attach_prelude, compare_constant};
+use super::constructors::{attach_prelude, compare_constant};
 use super::failures::Cause;
 use super::storage::Binding;
 use crate::typed::{Domain, Quantifier, Span, count_interval};

@@ -4,6 +4,7 @@
 //! arguments of inlined calls are bound to constants, and the IR's constructors fold the rest.
 
 mod calls;
+mod constructors;
 mod expressions;
 mod failures;
 mod functions;
@@ -219,6 +220,6 @@ impl<'m> Lowerer<'m> {
         let value = condition.map_or(Expr::boolean(true), |condition| {
             self.lower_scalar(condition)
         });
-        (expressions::attach_prelude(prelude, value), capture)
+        (constructors::attach_prelude(prelude, value), capture)
     }
 }

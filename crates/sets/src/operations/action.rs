@@ -8,41 +8,18 @@
 use fleetcheck_model::ir::Operator;
 
 use super::Scope;
-use super::algebra::unite_sets;
+use super::algebra::{finish_unsorted_node, unite_sets};
+use super::label_step::{LabelStep, PENDING};
 use super::scope::create_key;
 use crate::store::Operation;
 use crate::term::{Shape, Support, TermId, Terms};
 use crate::{SetId, SetResult};
 
-const PENDING: u32 = 1 << 31;
-
-/// What an action does to one label.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Step {
-    /// The bits of the label that change, and `PENDING`.
-    bits: u32,
-    /// If the step is pending, this still begins with the undecided writes to the layer.
-    pub residual: TermId,
-}
-
-impl Step {
-    #[inline(always)]
-    pub fn is_pending(self) -> bool {
-        self.bits & PENDING != 0
-    }
-
-    /// Returns the bits of the label that change, apart from those that are pending.
-    #[inline(always)]
-    pub fn get_change(self) -> u32 {
-        self.bits & !PENDING
-    }
-}
-
 #[inline(always)]
-pub fn get_step(scope: &mut Scope, action: TermId, layer: usize, label: u32) -> Step {
+pub fn get_step(scope: &mut Scope, action: TermId, layer: usize, label: u32) -> LabelStep {
     let support = scope.get_terms().get_support(action);
     if usize::from(support.layer) > layer {
-        return Step {
+        return LabelStep {
             bits: 0,
             residual: action,
         };
@@ -52,9 +29,9 @@ pub fn get_step(scope: &mut Scope, action: TermId, layer: usize, label: u32) -> 
 
 /// `label` belongs to the layer of `support`, which is that of `action`.
 #[inline(always)]
-fn get_local_step(scope: &mut Scope, action: TermId, support: Support, label: u32) -> Step {
+fn get_local_step(scope: &mut Scope, action: TermId, support: Support, label: u32) -> LabelStep {
     if !support.pattern.matches_label(label) {
-        return Step {
+        return LabelStep {
             bits: 0,
             residual: TermId::FALSE,
         };
@@ -68,7 +45,7 @@ fn get_local_step(scope: &mut Scope, action: TermId, support: Support, label: u3
         Some(packed) => packed,
         None => compute_step(scope, action, layer, label),
     };
-    Step {
+    LabelStep {
         bits: (packed >> 32) as u32,
         residual: TermId(packed as u32),
     }
@@ -125,7 +102,7 @@ fn take_writes(
 }
 
 /// Returns the guard of a pending step, together with the term for its undecided bits.
-pub fn create_query(scope: &mut Scope, step: Step, layer: usize) -> TermId {
+pub fn create_query(scope: &mut Scope, step: LabelStep, layer: usize) -> TermId {
     let key = step.residual.0.into();
     if let Some(query) = scope.get_result(Operation::Query, key) {
         return TermId(query);
@@ -146,14 +123,20 @@ pub fn create_query(scope: &mut Scope, step: Step, layer: usize) -> TermId {
 }
 
 /// Returns the step that a pending `step` at `label` takes where its undecided bits become `value`.
-pub fn resolve_step(scope: &mut Scope, step: Step, layer: usize, label: u32, value: u32) -> Step {
+pub fn resolve_step(
+    scope: &mut Scope,
+    step: LabelStep,
+    layer: usize,
+    label: u32,
+    value: u32,
+) -> LabelStep {
     let terms = scope.get_terms();
     let write_mask = terms.get_support(step.residual).write_mask;
     let bits = step.get_change() | (label ^ value) & write_mask;
     let key = create_key(step.residual.0, value & write_mask);
     if let Some(residual) = scope.get_result(Operation::Constrain, key) {
         let residual = TermId(residual);
-        return Step { bits, residual };
+        return LabelStep { bits, residual };
     }
     let (mut guard, mut writes) = terms.split_action(step.residual);
     for (field, written) in take_writes(terms, &mut writes, layer) {
@@ -164,7 +147,7 @@ pub fn resolve_step(scope: &mut Scope, step: Step, layer: usize, label: u32, val
     }
     let residual = terms.create_term(Shape::Guarded(guard, writes));
     scope.insert_result(Operation::Constrain, key, residual.0);
-    Step { bits, residual }
+    LabelStep { bits, residual }
 }
 
 /// Returns a node whose labels include the value of `query` in each state of `set` that satisfies
@@ -192,7 +175,7 @@ pub fn list_values(scope: &mut Scope, query: TermId, set: SetId, layer: usize) -
                 }
             }
         }
-        scope.finish_unsorted_node(start)
+        finish_unsorted_node(scope, start)
     })
 }
 
@@ -201,7 +184,7 @@ pub fn list_values(scope: &mut Scope, query: TermId, set: SetId, layer: usize) -
 #[inline(always)]
 pub fn visit_outcomes(
     scope: &mut Scope,
-    step: Step,
+    step: LabelStep,
     (label, child): (u32, SetId),
     layer: usize,
     mut visit: impl FnMut(&mut Scope, u32, TermId) -> SetResult<()>,
@@ -265,7 +248,7 @@ fn apply_to_node(scope: &mut Scope, action: TermId, node: SetId, layer: usize) -
                     },
                 )?;
             }
-            scope.finish_unsorted_node(start)
+            finish_unsorted_node(scope, start)
         },
     )
 }

@@ -2,7 +2,7 @@
 
 use super::Scope;
 use super::scope::create_key;
-use crate::store::{Edges, Operation};
+use crate::store::{Edge, Edges, Operation};
 use crate::{SetId, SetResult};
 
 #[inline]
@@ -48,6 +48,24 @@ fn unite_nodes(scope: &mut Scope, left: SetId, right: SetId) -> SetResult {
             None => scope.finish_node(start),
         }
     })
+}
+
+/// Ends the node that began at `start`. Edges with equal labels are united.
+pub fn finish_unsorted_node(scope: &mut Scope, start: usize) -> SetResult {
+    scope.local.stack[start..].sort_unstable();
+    let mut end = start;
+    for index in start..scope.local.stack.len() {
+        let mut edge = scope.local.stack[index];
+        if end > start && scope.local.stack[end - 1].get_label() == edge.get_label() {
+            end -= 1;
+            let child = unite_sets(scope, scope.local.stack[end].get_child(), edge.get_child())?;
+            edge = Edge::new(edge.get_label(), child);
+        }
+        scope.local.stack[end] = edge;
+        end += 1;
+    }
+    scope.local.stack.truncate(end);
+    scope.finish_node(start)
 }
 
 #[inline]

@@ -3,9 +3,11 @@
 use smallvec::SmallVec;
 
 use super::Scope;
-use super::action::{Step, apply_action, create_query, get_step, list_values, resolve_step};
+use super::action::{apply_action, create_query, get_step, list_values, resolve_step};
 use super::algebra::unite_sets;
-use super::events::{Source, get_dispatch, get_top_events};
+use super::event_store::Source;
+use super::events::{get_dispatch, get_top_events};
+use super::label_step::LabelStep;
 use crate::term::TermId;
 use crate::{RuleSelection, SetId, SetResult};
 
@@ -90,7 +92,7 @@ impl CoreWalk<'_> {
     fn take_step(
         &mut self,
         scope: &mut Scope,
-        step: Step,
+        step: LabelStep,
         layer: usize,
         must_change: bool,
     ) -> SetResult<()> {

@@ -7,7 +7,7 @@ use parking_lot::MutexGuard;
 
 use super::Scope;
 use super::cores::get_lower_events;
-use super::events::Source;
+use super::event_store::Source;
 use super::saturation::saturate_set;
 use super::selection::select_states;
 use crate::{Predicate, RuleSelection, SetId, SetResult};

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::Scope;
 use super::action::{apply_action, visit_outcomes};
-use super::algebra::unite_sets;
+use super::algebra::{finish_unsorted_node, unite_sets};
 use super::events::{get_dispatch, get_events};
 use super::scope::create_key;
 use crate::store::Operation;
@@ -59,7 +59,7 @@ pub fn apply_events(scope: &mut Scope, events: u32, set: SetId) -> SetResult {
                 Ok(())
             })?;
         }
-        scope.finish_unsorted_node(start)
+        finish_unsorted_node(scope, start)
     })
 }
 

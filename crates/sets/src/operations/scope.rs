@@ -8,8 +8,7 @@ use rustc_hash::FxHashMap;
 
 use fleetcheck_model::{CancellationToken, memory_shares};
 
-use super::algebra::unite_sets;
-use super::events::{EventStore, Source};
+use super::event_store::{EventStore, Source};
 use crate::plan::Layer;
 use crate::store::{Cache, Edge, Edges, NodeStore, Operation, Span, mix_bits};
 use crate::term::{Position, Substitution, TermId, Terms};
@@ -287,24 +286,6 @@ impl<'a> Scope<'a> {
         let node = self.tables.nodes.intern_node(&stack[start..], span);
         stack.truncate(start);
         node
-    }
-
-    /// Ends the node that began at `start`. Edges with equal labels are united.
-    pub fn finish_unsorted_node(&mut self, start: usize) -> SetResult {
-        self.local.stack[start..].sort_unstable();
-        let mut end = start;
-        for index in start..self.local.stack.len() {
-            let mut edge = self.local.stack[index];
-            if end > start && self.local.stack[end - 1].get_label() == edge.get_label() {
-                end -= 1;
-                let child = unite_sets(self, self.local.stack[end].get_child(), edge.get_child())?;
-                edge = Edge::new(edge.get_label(), child);
-            }
-            self.local.stack[end] = edge;
-            end += 1;
-        }
-        self.local.stack.truncate(end);
-        self.finish_node(start)
     }
 
     /// Returns the node whose edges have the labels of `node` and the children that `map` gives.

@@ -8,7 +8,7 @@ use super::action::apply_action;
 use super::algebra::subtract_sets;
 use super::cores::{Labels, get_lower_events, get_lower_term};
 use super::counting::count_states;
-use super::events::Source;
+use super::event_store::Source;
 use super::learning::learn_set;
 use super::selection::select_states;
 use crate::term::TermId;

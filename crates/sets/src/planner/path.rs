@@ -9,7 +9,7 @@ use crate::operations::Scope;
 use crate::operations::action::{apply_action, create_set};
 use crate::operations::algebra::unite_sets;
 use crate::operations::cores::{get_lower_events, list_core_steps, read_labels};
-use crate::operations::events::Source;
+use crate::operations::event_store::Source;
 use crate::operations::saturation::saturate_set;
 use crate::{RuleSelection, SetId, SetResult, SymbolicModel};
 

@@ -16,7 +16,7 @@ use crate::operations::Scope;
 use crate::operations::action::create_set;
 use crate::operations::cores::{compute_core_successors, get_lower_events, read_labels};
 use crate::operations::counting::count_states;
-use crate::operations::events::Source;
+use crate::operations::event_store::Source;
 use crate::operations::saturation::saturate_set;
 use crate::store::mix_bits;
 use crate::term::TermId;

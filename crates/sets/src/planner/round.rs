@@ -20,13 +20,11 @@ use super::plan_search::search_plans;
 use super::probe::Probe;
 use super::refinement::{Candidate, Descents};
 use super::sample::Sample;
-use super::trial::{Measurement, Submodel, TrialSetup, find_best_rate};
+use super::trial::{Measurement, Submodel, TrialSetup, WORK_PER_SECOND, find_best_rate};
 use crate::{Plan, SetSpace, SymbolicModel};
 
 const SAMPLE_SIZE: usize = 384;
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(20);
-/// The work of one thread in a second, roughly.
-pub const WORK_PER_SECOND: f64 = 30e6;
 /// In the time of a plan search, one thread can search a submodel this many times.
 const TRIALS_PER_PLAN_SEARCH: f64 = 70.0;
 const MIN_SUBMODEL_COUNT: usize = 3;

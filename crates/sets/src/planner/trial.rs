@@ -10,7 +10,6 @@ use std::sync::Arc;
 use fleetcheck_model::CancellationToken;
 
 use super::path::search_path;
-use super::round::WORK_PER_SECOND;
 use crate::operations::action::{apply_action, create_set};
 use crate::operations::counting::count_states;
 use crate::operations::events::get_subset_events;
@@ -19,6 +18,8 @@ use crate::operations::{Local, Scope};
 use crate::term::TermId;
 use crate::{Plan, SetResult, SetSpace, SymbolicModel};
 
+/// The work of one thread in a second, roughly.
+pub const WORK_PER_SECOND: f64 = 30e6;
 /// Counting the orbits of a larger group can cost far more than the search, so trials include it.
 const MAX_CHEAP_GROUP_ORDER: u128 = 24;
 

@@ -7,7 +7,7 @@ use fleetcheck_tla::SymbolTable;
 use rustc_hash::FxHashMap;
 
 use super::bit_stream::{BitReader, BitWriter, Encoding, count_index_bits};
-use super::inference::Samples;
+use super::samples::Samples;
 use crate::fault::grow_stack;
 use crate::value::{Kind, Store, Value};
 

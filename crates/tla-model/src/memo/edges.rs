@@ -5,8 +5,6 @@
 
 use super::nodes::FIRST_NODE;
 
-pub const DESCRIPTOR_LENGTH: usize = 2;
-
 #[inline]
 fn compute_capacity(count: u32) -> usize {
     (count + count / 2 + 1).next_power_of_two() as usize

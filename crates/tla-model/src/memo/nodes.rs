@@ -4,7 +4,6 @@
 //! cell holds the index of a node, or one of the first constants below.
 
 use super::Inputs;
-use super::edges::DESCRIPTOR_LENGTH;
 use super::step::join_halves;
 use crate::fault::Fault;
 use crate::layout::{Bits, ValueCodec};
@@ -17,6 +16,8 @@ pub const EMPTY: u32 = 1;
 /// Plus the index into [`Fault::OUTCOMES`].
 pub const FIRST_FAULT: u32 = 2;
 pub const FIRST_NODE: u32 = FIRST_FAULT + Fault::OUTCOMES.len() as u32;
+/// The words in which a node describes its edges.
+pub const DESCRIPTOR_LENGTH: usize = 2;
 
 // The kinds of nodes, in the lowest bits of the header. The first eight are queries, and the last.
 pub const DENSE: u32 = 0;

@@ -1,7 +1,8 @@
 //! The traversal of decision trees.
 
-use super::edges::{DESCRIPTOR_LENGTH, find_edge, shorten_edge};
+use super::edges::{find_edge, shorten_edge};
 use super::forest::{find_first_flag_cell, get_runs};
+use super::nodes::DESCRIPTOR_LENGTH;
 use super::nodes::*;
 use super::{Forest, Inputs, Stop};
 use crate::fault::Fault;

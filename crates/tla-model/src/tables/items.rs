@@ -2,8 +2,11 @@
 
 use rustc_hash::FxHashMap;
 
-use super::learning::GroupId;
 use crate::buffer::reserve_buffer;
+
+/// The index in `Groups::lists`, and in the lowest bit that of the list.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct GroupId(pub u32);
 
 /// The value of an entry without items.
 pub const NO_ITEMS: u32 = 1;

@@ -26,8 +26,8 @@ use crate::buffer::reserve_buffer;
 use crate::fault::{Fallible, Fault};
 use crate::layout::{Halt, RowLayout, list_bits};
 use crate::tasks::TaskRunner;
-use items::NO_ITEMS;
-use learning::{GroupId, Groups};
+use items::{GroupId, NO_ITEMS};
+use learning::Groups;
 
 /// For fewer rows, the trees of actions are faster than their tables.
 const MIN_BATCH_LENGTH: usize = 3;

@@ -2,8 +2,7 @@
 
 use std::collections::HashSet;
 
-use super::algorithm::Algorithm;
-use super::statements::{Statement, StatementId, StatementKind};
+use super::algorithm::{Algorithm, Statement, StatementId, StatementKind};
 use super::term::{Head, Term};
 use crate::Builtin;
 use crate::limits::grow_stack;

@@ -4,8 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use indexmap::IndexMap;
 
-use super::algorithm::{Algorithm, Routine};
-use super::statements::{Statement, StatementId};
+use super::algorithm::{Algorithm, Routine, Statement, StatementId};
 use super::term::{Arguments, Head, Term, convert_unit};
 use crate::limits::grow_stack;
 use crate::syntax::ast::Unit;

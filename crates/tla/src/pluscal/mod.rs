@@ -5,6 +5,7 @@ mod declarations;
 mod fairness;
 mod labels;
 mod matcher;
+mod parser;
 mod statements;
 mod steps;
 mod term;
@@ -112,7 +113,7 @@ fn compare_algorithm(file_text: &str, translation: &str) -> Option<String> {
             .count()
             + 1
     };
-    let algorithm = match algorithm::parse_algorithm(&tokens) {
+    let algorithm = match parser::parse_algorithm(&tokens) {
         Ok(algorithm) => algorithm,
         Err(error) => {
             let (line, message) = (count_lines(error.span?), error.message);

@@ -1,51 +1,11 @@
 //! Parses statements into a control-flow graph, and expands macros.
 
-use super::algorithm::{Declaration, Parser, accept_word, expect_word, peek_word};
+use super::algorithm::{Block, Label, Statement, StatementId, StatementKind};
+use super::parser::{Parser, accept_word, expect_word, peek_word};
 use super::term::Term;
 use crate::limits::grow_stack;
 use crate::syntax::Cursor;
 use crate::{Diagnostic, Result, Span};
-
-/// An index into `Algorithm::statements`.
-pub type StatementId = usize;
-pub type Block = Vec<StatementId>;
-
-pub struct Statement {
-    pub kind: StatementKind,
-    /// The branches of `if` and `either`, or the body of `while` and `with`.
-    pub blocks: Vec<Block>,
-    pub label: Option<Label>,
-    /// `None` at the end of the routine.
-    pub successor: Option<StatementId>,
-    pub routine_index: usize,
-    pub span: Span,
-}
-
-pub struct Label {
-    pub name: String,
-    /// `+` or `-`.
-    pub modifier: Option<&'static str>,
-    pub span: Span,
-}
-
-pub enum StatementKind {
-    Skip,
-    /// Each target with its value.
-    Assign(Vec<(Term, Term)>),
-    Await(Term),
-    Assert(Term),
-    Print(Term),
-    If(Term),
-    While(Term),
-    /// `while TRUE`, whose test the translator omits.
-    Loop,
-    Either,
-    With(Vec<Declaration>),
-    Goto(String),
-    /// The procedure, applied to its arguments.
-    Call(Term),
-    Return,
-}
 
 impl Parser {
     /// Sets the successors of the statements in `block`, which `exit` follows.

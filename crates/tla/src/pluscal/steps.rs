@@ -4,10 +4,9 @@ use std::collections::HashSet;
 
 use indexmap::IndexMap;
 
-use super::algorithm::{Declaration, Routine};
+use super::algorithm::{Declaration, Routine, Statement, StatementId, StatementKind};
 use super::labels::find_required_labels;
 use super::matcher::{Comparison, Matcher, require_match};
-use super::statements::{Statement, StatementId, StatementKind};
 use super::term::{Head, Term};
 use crate::limits::grow_stack;
 use crate::{Binder, Builtin, Span};

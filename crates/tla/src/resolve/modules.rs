@@ -11,7 +11,7 @@ use super::scope::{Binding, Scope, Target, Visibility};
 use crate::community::Recognition;
 use crate::library::NON_NATIVE_OPERATORS;
 use crate::limits::grow_stack;
-use crate::modules::ParsedModule;
+use crate::parsed_module::ParsedModule;
 use crate::syntax::ast::{self, Module, Name, Unit};
 use crate::{Builtin, Diagnostic, Expr, ExprKind, Named, Result};
 

@@ -6,25 +6,16 @@ mod nodes;
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use fleetcheck_cluster::NodeId;
-use fleetcheck_cluster::client::ClientError;
-use fleetcheck_cluster::config::NodeConfig;
 use fleetcheck_cluster::log::RunPhase;
 use itertools::Itertools;
 use maud::{Markup, html};
 
 use self::active_run::render_progress;
 use self::nodes::{render_health, render_nodes, render_outage};
-use super::monitor::{ListedRun, Monitor};
+use super::monitor::{ListedRun, Monitor, Outage};
 use crate::output::html::{LIVE_ASSETS, render_page};
 use crate::output::values::format_overrides;
 use crate::progress::format_duration;
-
-/// Why no leader answers.
-pub struct Outage {
-    pub error: ClientError,
-    pub silent_nodes: Vec<(NodeId, NodeConfig)>,
-}
 
 /// Renders the page. Links get `query`, which holds the token.
 pub fn render_live_page(monitor: &Monitor, outage: Option<&Outage>, query: Option<&str>) -> Markup {

@@ -9,8 +9,8 @@ use indicatif::HumanBytes;
 use itertools::Itertools;
 use maud::{Markup, html};
 
-use super::Outage;
 use crate::console::HumanCount;
+use crate::dashboard::monitor::Outage;
 use crate::output::html::{format_percent, render_bar};
 
 /// Renders the leader, the number of nodes that are up, and the names of the others.

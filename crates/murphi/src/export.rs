@@ -235,7 +235,7 @@ impl<'m> Exporter<'m> {
     }
 
     /// Replaces the expression of top-level constants by their values.
-    fn rewrite_constants(&mut self, binding: &ast::Binding<ast::Expression>) {
+    fn rewrite_constants(&mut self, binding: &ast::NameGroup<ast::Expression>) {
         let model = self.model;
         let format_constant = |name: &ast::Name| {
             let constant = (model.constants.iter()).find(|constant| constant.name == name.node);

@@ -404,7 +404,7 @@ fn a_worker_whose_heartbeats_wait_behind_a_large_message_stays_a_member() {
 #[test]
 fn a_run_ends_only_after_an_attempt_without_any_other_run() {
     let mut harness = Harness::new(1, 1, 1);
-    let is_alone = |other: RunId| {
+    let is_only_running_run = |other: RunId| {
         let record = RunRecord {
             is_full_width: false,
             ..create_record(other)
@@ -412,13 +412,13 @@ fn a_run_ends_only_after_an_attempt_without_any_other_run() {
         (harness.scheduler).handle_log_change(harness.now, vec![record], &[]);
         harness.advance_seconds(1);
         harness.assert_members(1, &[0]);
-        let is_alone = !harness.epochs.contains_key(&other);
+        let is_only_running_run = !harness.epochs.contains_key(&other);
         (harness.scheduler).handle_log_change(harness.now, Vec::new(), &[other]);
         harness.exhaust_member(1, 0);
-        assert_eq!(harness.ended_runs.contains(&1), is_alone);
-        is_alone
+        assert_eq!(harness.ended_runs.contains(&1), is_only_running_run);
+        is_only_running_run
     };
-    assert!((2..10).any(is_alone));
+    assert!((2..10).any(is_only_running_run));
 }
 
 #[test]

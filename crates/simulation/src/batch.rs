@@ -59,7 +59,7 @@ enum WalkKind {
     Mutation,
 }
 
-pub(crate) struct Batch {
+pub(crate) struct WalkBatch {
     pub index: u64,
     pub statistics: WalkStatistics,
     pub finding: Option<Finding>,
@@ -75,7 +75,7 @@ pub(crate) struct Batch {
 /// Runs batches on one thread, a walk at a time.
 pub struct Walker {
     pub(crate) stepper: Stepper,
-    pub(crate) batch: Option<Batch>,
+    pub(crate) batch: Option<WalkBatch>,
     candidates: Vec<u32>,
 }
 
@@ -97,7 +97,7 @@ impl Walker {
         let (options, description) = (self.stepper.problem.options, self.stepper.get_description());
         let seed = Rng::with_seed(Rng::with_seed(options.seed).u64(..) ^ index).u64(..);
         let remaining_count = (options.walk_count).map(|count| count - index * BATCH_WALK_COUNT);
-        self.batch = Some(Batch {
+        self.batch = Some(WalkBatch {
             index,
             statistics: WalkStatistics::new(description),
             finding: None,
@@ -131,7 +131,7 @@ impl Walker {
     }
 
     /// Runs the next walk of the batch. Returns the batch if that ends it. An error discards it.
-    pub(crate) fn continue_batch(&mut self) -> Result<Option<Batch>, EngineError> {
+    pub(crate) fn continue_batch(&mut self) -> Result<Option<WalkBatch>, EngineError> {
         let Some(mut batch) = self.batch.take() else {
             return Ok(None);
         };
@@ -164,7 +164,7 @@ impl Walker {
 
 struct Walk<'a> {
     stepper: &'a mut Stepper,
-    batch: &'a mut Batch,
+    batch: &'a mut WalkBatch,
     candidates: &'a mut Vec<u32>,
 }
 
@@ -187,7 +187,7 @@ impl Walk<'_> {
         };
         let first_depth = self.batch.archive.get_node(node).depth;
         let result = result.and_then(|()| self.take_steps(&mut node, weight_seed));
-        let Batch {
+        let WalkBatch {
             archive,
             statistics,
             state_counts,
@@ -206,7 +206,7 @@ impl Walk<'_> {
     /// Returns the kind of the next walk, its first node unless it needs a start state, and the seed
     /// of its weights.
     fn select_origin(&mut self) -> (WalkKind, Option<u32>, u32) {
-        let Batch {
+        let WalkBatch {
             archive,
             selector: RuleSelector { random, .. },
             replayed_rules,
@@ -276,7 +276,7 @@ impl Walk<'_> {
     /// Advances `node` to the end of the walk.
     fn take_steps(&mut self, node: &mut u32, weight_seed: u32) -> Result<(), Ending> {
         let (options, stepper) = (self.stepper.problem.options, &mut *self.stepper);
-        let Batch {
+        let WalkBatch {
             archive,
             selector,
             replayed_rules,

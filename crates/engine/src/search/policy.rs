@@ -208,7 +208,7 @@ pub fn select_space(observation: &Observation) -> Decision {
             Decision::AdoptPlan
         }
         Event::PlanProposed(_) => Decision::Continue,
-        Event::PlanScreened(promise) => judge_screening(observation, promise),
+        Event::PlanScreened(promise) => evaluate_plan_sample(observation, promise),
         Event::OutOfMemory => handle_shortage(observation),
         Event::LevelClosed | Event::LevelOverran if is_lagging(observation) => {
             Decision::ReturnToFlat
@@ -368,7 +368,7 @@ fn is_worth_restart(observation: &Observation, promise: Promise) -> bool {
 
 /// A screening selects no key and has few threads, so all members improve its plan, unless its probe
 /// has found all states.
-fn judge_screening(observation: &Observation, promise: Promise) -> Decision {
+fn evaluate_plan_sample(observation: &Observation, promise: Promise) -> Decision {
     let is_complete = promise.total_state_count.is_some();
     let has_key = !is_complete && !observation.lacks_key;
     let seconds = (observation.get_first_budget()).max(observation.get_flat_budget());

@@ -77,7 +77,12 @@ pub fn run_step<S: StateSpace>(
         }
         Step::MeasureShards(measurement) => StepResult::Measurements(ShardMeasurements {
             pieces: round.visit_shards(|state, shard| {
-                transfer::cut_shard(&mut state.context, shard, *measurement, destinations)
+                transfer::split_shard_into_pieces(
+                    &mut state.context,
+                    shard,
+                    *measurement,
+                    destinations,
+                )
             })?,
             efforts: vec![(input.member, effort)],
         }),

@@ -20,7 +20,7 @@ use crate::store::inbox::Channel;
 const MAX_SAMPLE_COUNT: u64 = 1 << 16;
 
 /// Returns a shard as pieces. A core is never cut.
-pub fn cut_shard<S: StateSpace>(
+pub fn split_shard_into_pieces<S: StateSpace>(
     context: &mut S::Context,
     shard: &OwnedShard<S>,
     MeasureShardsStep {

@@ -160,7 +160,7 @@ fn continue_case(
             .and(result.incomplete_reason.take());
         earlier.elapsed_seconds = report.duration.as_secs_f64();
         *result = earlier;
-        (report.status, report.message) = case.expectation.judge_result(result);
+        (report.status, report.message) = case.expectation.compare_result(result);
     }
     report
 }
@@ -200,7 +200,7 @@ fn execute_case(
     let start_time = Instant::now();
     let outcome = execute_with_retries(runner, spec, stop);
     let (status, message) = match &outcome {
-        Ok(result) => case.expectation.judge_result(result),
+        Ok(result) => case.expectation.compare_result(result),
         Err(error) => {
             let status = match classify_error(error) {
                 ExitStatus::Invalid => CaseStatus::Invalid,

@@ -113,7 +113,7 @@ impl Expectation {
     }
 
     /// Compares `result` with the expectation, and returns the status and the message.
-    pub fn judge_result(&self, result: &RunResult) -> (CaseStatus, String) {
+    pub fn compare_result(&self, result: &RunResult) -> (CaseStatus, String) {
         let headline = format_headline(result);
         let walk_count = result.simulation.as_ref().map(|it| it.walks);
         let has_all_walks =

@@ -10,7 +10,7 @@ use super::checks::{Decided, Exit, Finding, create_finding, find_exit};
 use super::explanation::{explain_lasso, explain_region};
 use super::goal::Goal;
 use super::lasso::Lasso;
-use super::path::Step;
+use super::path::PathStep;
 use super::region::{explore_final_region, explore_region};
 use super::walk::{Halt, Walk};
 use super::{RegionAnswer, RegionQuery, ReplayOptions};
@@ -243,7 +243,7 @@ fn find_unreachable_goal<I: Interpreter>(
             RegionAnswer::Unreachable { fired_rules, .. } => Some(fired_rules),
             RegionAnswer::KnownUnreachable { .. } => None,
         };
-        let has_fired = |step: &Step| {
+        let has_fired = |step: &PathStep| {
             let texts = step
                 .arguments
                 .iter()

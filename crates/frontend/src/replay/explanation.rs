@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use super::checks::Decided;
 use super::lasso::Lasso;
-use super::path::{Path, Step};
+use super::path::{Path, PathStep};
 use crate::{Binding, Conjunct, Effect, Explanation, Interpreter, RuleGroup};
 
 /// The instances that a [`RuleGroup`] lists.
@@ -23,15 +23,15 @@ pub(crate) fn explain_region<I: Interpreter>(
     states: impl ExactSizeIterator<Item = I::State> + Clone,
     path: &Path<I::State>,
     parameters: &[Binding],
-    is_ever_enabled: impl Fn(&Step) -> bool,
+    is_ever_enabled: impl Fn(&PathStep) -> bool,
 ) -> Decided<Explanation> {
-    let mut is_enabled = IndexMap::<Step, bool>::new();
+    let mut is_enabled = IndexMap::<PathStep, bool>::new();
     for state in states.clone() {
         visit_firings(interpreter, &state, |step, effect| {
             *is_enabled.entry(step).or_default() |= !matches!(effect, Effect::Disabled);
         })?;
     }
-    let mut disabling_steps = HashMap::<Step, Option<usize>>::new();
+    let mut disabling_steps = HashMap::<PathStep, Option<usize>>::new();
     let length = path.get_length();
     for index in length.saturating_sub(MAX_EXAMINED_STEP_COUNT)..length {
         visit_firings(interpreter, &path.states[index], |step, effect| {
@@ -68,7 +68,7 @@ pub(crate) fn explain_lasso<I: Interpreter>(
     path: &Path<I::State>,
     parameters: &[Binding],
 ) -> Decided<Explanation> {
-    let mut is_taken = IndexMap::<Step, bool>::new();
+    let mut is_taken = IndexMap::<PathStep, bool>::new();
     for (state, index) in lasso.get_loop().iter().zip(lasso.loop_start..) {
         visit_firings(lasso.interpreter, state, |step, effect| match effect {
             Effect::Fired(next) if next != *state => {
@@ -94,7 +94,7 @@ pub(crate) fn explain_lasso<I: Interpreter>(
 fn visit_firings<I: Interpreter>(
     interpreter: &I,
     state: &I::State,
-    mut visit: impl FnMut(Step, Effect<I::State>),
+    mut visit: impl FnMut(PathStep, Effect<I::State>),
 ) -> Decided<()> {
     for declaration in 0..interpreter.get_outline().rules.len() {
         for firing in interpreter.fire_declaration(declaration, &[], Some(state)) {
@@ -105,7 +105,7 @@ fn visit_firings<I: Interpreter>(
             }
             let arguments = firing.arguments;
             visit(
-                Step {
+                PathStep {
                     declaration,
                     arguments,
                 },
@@ -121,7 +121,7 @@ fn visit_firings<I: Interpreter>(
 /// is the group that a step disabled last, or else the one with the most true conjuncts.
 fn group_instances(
     interpreter: &impl Interpreter,
-    instances: impl Iterator<Item = (Step, Option<Conjunct>, Option<usize>)>,
+    instances: impl Iterator<Item = (PathStep, Option<Conjunct>, Option<usize>)>,
     property_parameters: &[Binding],
 ) -> Vec<RuleGroup> {
     let outline = interpreter.get_outline();

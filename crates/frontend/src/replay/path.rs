@@ -12,7 +12,7 @@ use crate::{
 
 /// An instance of a rule, or of a start state.
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub(crate) struct Step {
+pub(crate) struct PathStep {
     pub declaration: usize,
     pub arguments: Arc<[Value]>,
 }
@@ -20,7 +20,7 @@ pub(crate) struct Step {
 /// The first step is a start state. `states` holds the result of each step; a last step that
 /// fails has none.
 pub(crate) struct Path<State> {
-    pub steps: Vec<Step>,
+    pub steps: Vec<PathStep>,
     pub states: Vec<State>,
 }
 

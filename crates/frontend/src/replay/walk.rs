@@ -4,7 +4,7 @@ use itertools::Itertools;
 
 use super::checks::{Finding, check_step, create_finding};
 use super::goal::Goal;
-use super::path::{Path, Step};
+use super::path::{Path, PathStep};
 use crate::catalog::Catalogs;
 use crate::{Effect, Firing, Form, Interpreter, PropertyKind, Reference, Violation};
 
@@ -85,7 +85,7 @@ impl<'a, I: Interpreter> Walk<'a, I> {
         };
         let notation = self.interpreter.get_outline().notation;
         let bind_parameters = || declaration.bind_parameters(&firing.arguments, notation);
-        let step = Step {
+        let step = PathStep {
             declaration: index,
             arguments: firing.arguments.clone(),
         };
@@ -222,7 +222,7 @@ impl<'a, I: Interpreter> Walk<'a, I> {
         })
     }
 
-    fn enter_state(&mut self, step: Step, state: I::State) -> Result<(), Halt> {
+    fn enter_state(&mut self, step: PathStep, state: I::State) -> Result<(), Halt> {
         if !self.checks_properties {
             self.path.steps.push(step);
             self.path.states.push(state);

@@ -21,14 +21,14 @@ pub(super) fn create_chunks<T>(line_count: usize) -> Chunks<T> {
         .collect()
 }
 
-pub(super) struct Batch<'a, 'text> {
+pub(super) struct EventBatch<'a, 'text> {
     pub names: &'a Names<'a>,
     pub texts: &'a [&'text [u8]],
     pub lines: &'a Chunks<ParsedLine<'text>>,
     pub events: Chunks<Resolved<'a>>,
 }
 
-impl<'a, 'text> Batch<'a, 'text> {
+impl<'a, 'text> EventBatch<'a, 'text> {
     fn resolve_chunk(&self, index: usize) -> (&'a [ParsedLine<'text>], &[Resolved<'a>]) {
         let texts = self
             .texts

@@ -17,7 +17,7 @@ pub(super) struct LineReader<R> {
 }
 
 /// The number of a line, and that line and the following ones with their line ends.
-type Batch<'a> = (u64, Vec<&'a [u8]>);
+type EventBatch<'a> = (u64, Vec<&'a [u8]>);
 
 pub(super) enum ParsedLine<'a> {
     Object(Line<'a>),
@@ -37,7 +37,7 @@ impl<R: Read> LineReader<R> {
     }
 
     /// Waits for one line, and adds those that have already arrived. Returns `None` at the end.
-    pub fn read_batch(&mut self) -> io::Result<Option<Batch<'_>>> {
+    pub fn read_batch(&mut self) -> io::Result<Option<EventBatch<'_>>> {
         self.bytes.clear();
         let mut ranges = Vec::new();
         while ranges.is_empty()

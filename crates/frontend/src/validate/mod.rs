@@ -21,7 +21,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::{Binding, Interpreter};
-use batch::{Batch, create_chunks};
+use batch::{EventBatch, create_chunks};
 use event::{Names, PARTIAL_OBJECT_ADVICE};
 use lines::{LineReader, ParsedLine};
 use monitor::Monitor;
@@ -136,7 +136,7 @@ pub(crate) fn validate_log(
     let mut reader = LineReader::new(log);
     while let Some((first_number, texts)) = reader.read_batch()? {
         let lines = create_chunks(texts.len());
-        let batch = Batch {
+        let batch = EventBatch {
             names: &names,
             texts: &texts,
             lines: &lines,

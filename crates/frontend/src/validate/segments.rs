@@ -10,7 +10,7 @@ use fleetcheck_model::CancellationToken;
 use rayon::prelude::*;
 
 use super::Candidate;
-use super::batch::Batch;
+use super::batch::EventBatch;
 use super::event::Event;
 use super::monitor::Monitor;
 use super::prediction::Predictor;
@@ -21,7 +21,7 @@ pub(super) fn apply_batch<I: Interpreter>(
     interpreter: &I,
     monitor: &mut Monitor<I>,
     predictor: &mut Predictor,
-    batch: &Batch,
+    batch: &EventBatch,
     stop: &CancellationToken,
 ) -> Result<(), (usize, Vec<Candidate>)> {
     let variable_count = interpreter.get_outline().variables.len();

@@ -37,7 +37,7 @@ impl Checker<'_> {
         Ok(variables)
     }
 
-    fn declare_constants(&mut self, binding: &ast::Binding<ast::Expression>) -> Result<()> {
+    fn declare_constants(&mut self, binding: &ast::NameGroup<ast::Expression>) -> Result<()> {
         let Some(declared) = self.check_bound_value(binding, Self::check_expression)? else {
             return Ok(());
         };
@@ -56,7 +56,7 @@ impl Checker<'_> {
         Ok(())
     }
 
-    fn declare_types(&mut self, binding: &ast::Binding<ast::Type>) -> Result<()> {
+    fn declare_types(&mut self, binding: &ast::NameGroup<ast::Type>) -> Result<()> {
         let Some(type_id) = self.check_bound_value(binding, Self::check_type)? else {
             return Ok(());
         };
@@ -130,7 +130,7 @@ impl Checker<'_> {
     /// Declares the aliases in the current scope and returns those that are bound at run time.
     pub(super) fn check_aliases(
         &mut self,
-        bindings: &[ast::Binding<ast::Expression>],
+        bindings: &[ast::NameGroup<ast::Expression>],
     ) -> Result<Vec<Alias>> {
         let mut aliases = Vec::new();
         for binding in bindings {

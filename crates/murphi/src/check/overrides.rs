@@ -2,10 +2,10 @@
 
 use std::collections::HashSet;
 
-use crate::syntax::ast::{Binding, Item, ItemKind, Name, Section, Spanned};
+use crate::syntax::ast::{Item, ItemKind, Name, NameGroup, Section, Spanned};
 use crate::typed::Span;
 
-fn list_bindings<T>(bindings: &[Binding<Spanned<T>>]) -> Vec<(&[Name], Span)> {
+fn list_bindings<T>(bindings: &[NameGroup<Spanned<T>>]) -> Vec<(&[Name], Span)> {
     (bindings.iter().map(|it| (&it.names[..], it.value.span))).collect()
 }
 

@@ -2,7 +2,7 @@
 
 use super::Checker;
 use crate::error::{Diagnostic, MAX_ERROR_COUNT, Result};
-use crate::syntax::ast::Binding;
+use crate::syntax::ast::NameGroup;
 
 impl Checker<'_> {
     /// Records the error of `result` and returns `None` for it, unless it is the last to report.
@@ -26,7 +26,7 @@ impl Checker<'_> {
     /// Checks the value of `binding`. After an error, the uses of its names are not reported.
     pub(super) fn check_bound_value<S, T>(
         &mut self,
-        binding: &Binding<S>,
+        binding: &NameGroup<S>,
         check: impl FnOnce(&mut Self, &S) -> Result<T>,
     ) -> Result<Option<T>> {
         let result = check(self, &binding.value);

@@ -66,7 +66,7 @@ impl Checker<'_> {
     fn check_group(
         &mut self,
         quantifiers: &[ast::Quantifier],
-        aliases: &[ast::Binding<ast::Expression>],
+        aliases: &[ast::NameGroup<ast::Expression>],
         span: Span,
         items: &[ast::Item],
     ) -> Result<()> {

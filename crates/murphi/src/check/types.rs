@@ -121,7 +121,11 @@ impl Checker<'_> {
         self.add_type(TypeKind::Range { low, high }, 1, span)
     }
 
-    fn check_record(&mut self, bindings: &[ast::Binding<ast::Type>], span: Span) -> Result<TypeId> {
+    fn check_record(
+        &mut self,
+        bindings: &[ast::NameGroup<ast::Type>],
+        span: Span,
+    ) -> Result<TypeId> {
         let mut fields = Vec::new();
         let mut names = HashSet::new();
         let mut offset = 0;

@@ -3,12 +3,12 @@
 use itertools::Itertools;
 
 use super::{Edit, Exporter};
-use crate::syntax::ast::{Binding, Body, Domain, Item, Quantifier, Section, Type, TypeKind};
+use crate::syntax::ast::{Body, Domain, Item, NameGroup, Quantifier, Section, Type, TypeKind};
 use crate::typed::Span;
 
 /// Returns the keyword of `section` and the span of each of its declarations.
 pub(super) fn list_declarations(section: &Section) -> (&'static str, Vec<Span>) {
-    let get_span = |it: &Binding<Type>| it.names[0].span.extend_to(it.value.span);
+    let get_span = |it: &NameGroup<Type>| it.names[0].span.extend_to(it.value.span);
     match section {
         Section::Constants(bindings) => {
             let spans = bindings
@@ -23,7 +23,7 @@ pub(super) fn list_declarations(section: &Section) -> (&'static str, Vec<Span>) 
 
 /// Appends the `enum` types in `binding` that belong to several names. `is_shared` tells whether
 /// `binding` does.
-fn list_shared_enums(binding: &Binding<Type>, is_shared: bool, enums: &mut Vec<Span>) {
+fn list_shared_enums(binding: &NameGroup<Type>, is_shared: bool, enums: &mut Vec<Span>) {
     let is_shared = is_shared || binding.names.len() > 1;
     let mut pending = vec![&binding.value];
     while let Some(node) = pending.pop() {

@@ -5,7 +5,7 @@ use fleetcheck_model::ir::{Expr, Label, Location, Operator};
 use super::constructors::{attach_prelude, compare_constant};
 
 use super::Lowerer;
-use super::storage::{Binding, Capture, undefine_slots};
+use super::storage::{Capture, LoweredBinding, undefine_slots};
 use crate::typed::{
     Call, Expression, Function, FunctionId, Span, Statement, StatementKind, TypeId, VariableId,
     VariableKind,
@@ -97,14 +97,14 @@ impl Lowerer<'_> {
         has_writes: bool,
         capture: Capture,
         prelude: &mut Vec<Expr>,
-    ) -> Binding {
+    ) -> LoweredBinding {
         let parameter = &self.model.variables[parameter];
         if parameter.kind == VariableKind::ReferenceParameter {
             let location = self.lower_location(argument);
-            return Binding::Location(self.capture_location(location, capture, prelude));
+            return LoweredBinding::Location(self.capture_location(location, capture, prelude));
         }
         if !self.model.types.is_scalar(parameter.type_id) {
-            return Binding::Location(
+            return LoweredBinding::Location(
                 self.capture_aggregate(argument, has_writes, capture, prelude),
             );
         }
@@ -113,10 +113,10 @@ impl Lowerer<'_> {
         let binding = if argument.is_designator() {
             self.lower_designator(argument)
         } else {
-            Binding::Value(self.lower_scalar(argument))
+            LoweredBinding::Value(self.lower_scalar(argument))
         };
-        if let Binding::Value(value) = binding {
-            return Binding::Value(self.capture_value(
+        if let LoweredBinding::Value(value) = binding {
+            return LoweredBinding::Value(self.capture_value(
                 value.check_range(domain.get_values(), failure),
                 capture,
                 prelude,
@@ -126,20 +126,20 @@ impl Lowerer<'_> {
         let code = self.capture_value(code, capture, prelude);
         let argument_domain = self.model.types.get_domain(argument.type_id);
         if argument_domain == domain {
-            return Binding::Code(code);
+            return LoweredBinding::Code(code);
         }
         let converted = Expr::branch(
             compare_constant(Operator::Equal, &code, 0),
             Expr::constant(0),
             domain.encode_value(argument_domain.decode_value(code, failure), failure),
         );
-        Binding::Code(self.capture_value(converted, capture, prelude))
+        LoweredBinding::Code(self.capture_value(converted, capture, prelude))
     }
 
     pub(super) fn lower_function(
         &mut self,
         id: FunctionId,
-        arguments: Vec<Binding>,
+        arguments: Vec<LoweredBinding>,
         result: Option<Location>,
     ) -> Expr {
         let function = &self.model.functions[id];
@@ -169,7 +169,7 @@ impl Lowerer<'_> {
             let length = self.count_slots(self.model.variables[local].type_id);
             let location = self.allocate_locals(length);
             statements.push(undefine_slots(location.clone(), length));
-            self.bindings[local] = Binding::Location(location);
+            self.bindings[local] = LoweredBinding::Location(location);
         }
         let label = self.create_label();
         self.routine

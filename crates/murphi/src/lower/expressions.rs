@@ -5,7 +5,7 @@ use fleetcheck_model::ir::{Expr, Operator};
 use super::Lowerer;
 use super::constructors::{attach_prelude, compare_constant};
 use super::loops::LoopKind;
-use super::storage::{Binding, Capture, evaluate_indexes};
+use super::storage::{Capture, LoweredBinding, evaluate_indexes};
 use crate::typed::{BinaryOperator, Expression, ExpressionKind, Span, UnaryOperator};
 
 /// The IR's operator has the same meaning, except for shift counts outside `0..64`.
@@ -41,7 +41,7 @@ impl Lowerer<'_> {
             ExpressionKind::Variable(_)
             | ExpressionKind::Field { .. }
             | ExpressionKind::Index { .. } => match self.lower_designator(expression) {
-                Binding::Value(value) => value,
+                LoweredBinding::Value(value) => value,
                 binding => {
                     let code = self.load_code(binding, expression.type_id);
                     let failure = self.intern_violation(span);
@@ -52,7 +52,7 @@ impl Lowerer<'_> {
                 }
             },
             ExpressionKind::IsUndefined(operand) => match self.lower_designator(operand) {
-                Binding::Value(_) => Expr::boolean(false),
+                LoweredBinding::Value(_) => Expr::boolean(false),
                 binding => compare_constant(
                     Operator::Equal,
                     &self.load_code(binding, operand.type_id),

@@ -7,7 +7,7 @@ use fleetcheck_model::ir::{self, Base, Expr, Interval, Location};
 
 use super::failures::Cause;
 use super::properties::Probe;
-use super::storage::Binding;
+use super::storage::LoweredBinding;
 use super::{Lowerer, ROUTINE_BUDGET};
 use crate::error::Result;
 use crate::typed::{CoverId, FunctionId, Span, TypeId, VariableKind};
@@ -16,7 +16,7 @@ impl Lowerer<'_> {
     pub(super) fn create_call(
         &mut self,
         id: FunctionId,
-        arguments: Vec<Binding>,
+        arguments: Vec<LoweredBinding>,
         result: Option<Location>,
         span: Span,
     ) -> Expr {
@@ -35,11 +35,11 @@ impl Lowerer<'_> {
             .zip(arguments)
             .map(|(parameter, argument)| match argument {
                 // `lower_argument` has checked the range, so the encoding cannot fail.
-                Binding::Value(value) => types
+                LoweredBinding::Value(value) => types
                     .get_domain(parameter.type_id)
                     .encode_value(value, limit),
-                Binding::Code(code) => code,
-                Binding::Location(location) => take_address(
+                LoweredBinding::Code(code) => code,
+                LoweredBinding::Location(location) => take_address(
                     location,
                     parameter.type_id,
                     parameter.kind == VariableKind::ReferenceParameter,
@@ -96,9 +96,11 @@ impl Lowerer<'_> {
                 if parameter.kind == VariableKind::ValueParameter
                     && types.is_scalar(parameter.type_id)
                 {
-                    Binding::Code(self.load_code(Binding::Location(local), parameter.type_id))
+                    LoweredBinding::Code(
+                        self.load_code(LoweredBinding::Location(local), parameter.type_id),
+                    )
                 } else {
-                    Binding::Location(Location::new(Base::Reference(local.offset), 0))
+                    LoweredBinding::Location(Location::new(Base::Reference(local.offset), 0))
                 },
             );
         }

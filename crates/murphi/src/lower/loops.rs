@@ -5,7 +5,7 @@ use fleetcheck_model::ir::{Expr, Operator};
 use super::Lowerer;
 use super::constructors::{attach_prelude, compare_constant};
 use super::failures::Cause;
-use super::storage::Binding;
+use super::storage::LoweredBinding;
 use crate::typed::{Domain, Quantifier, Span, count_interval};
 
 /// Beyond this many locals, the iterations of an unrolled loop reuse theirs. Below it they do not,
@@ -72,7 +72,8 @@ impl Lowerer<'_> {
             Some((from, step, count)) if self.reserve_unrolling(count, body_size) => {
                 let iterations = (0..count as i64).map(|index| {
                     let value = from.wrapping_add(index.wrapping_mul(step));
-                    self.bindings[quantifier.variable] = Binding::Value(Expr::constant(value));
+                    self.bindings[quantifier.variable] =
+                        LoweredBinding::Value(Expr::constant(value));
                     let local_count = self.routine.local_count;
                     let iteration = lower_iteration(self);
                     if self.routine.local_count > MAX_UNSHARED_LOCAL_COUNT {
@@ -137,7 +138,7 @@ impl Lowerer<'_> {
             counter.clone(),
             bounds.from.get_range().join(bounds.to.get_range()),
         );
-        self.bindings[quantifier.variable] = Binding::Value(value.clone());
+        self.bindings[quantifier.variable] = LoweredBinding::Value(value.clone());
         let exit_with = |result| Expr::exit(label, Expr::boolean(result));
         let body = lower_iteration(self);
         let body = match kind {

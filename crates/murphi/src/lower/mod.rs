@@ -18,7 +18,7 @@ use fleetcheck_model::ir::{Base, Command, Expr, Label, Location, Program};
 use indexmap::IndexSet;
 
 use self::failures::Cause;
-use self::storage::{Binding, Capture};
+use self::storage::{Capture, LoweredBinding};
 use self::summary::Summaries;
 use crate::error::{Diagnostic, Result};
 use crate::limits::MAX_LOCAL_COUNT;
@@ -47,7 +47,7 @@ struct Lowerer<'m> {
     /// The causes and lines of `Program::failures`.
     failures: IndexSet<(Cause, u32)>,
     /// Indexed by variable. An entry is meaningful while its variable is in scope.
-    bindings: Vec<Binding>,
+    bindings: Vec<LoweredBinding>,
     /// The functions that are called at run time, in the order of `Program::functions`, each with
     /// the cover of the probe that calls it.
     called_functions: IndexSet<(FunctionId, Option<CoverId>)>,
@@ -118,9 +118,9 @@ impl<'m> Lowerer<'m> {
         let routine_count = summaries.count_routines()?;
         let bindings = model.variables.iter().map(|variable| match variable.kind {
             VariableKind::Global { offset } => {
-                Binding::Location(Location::new(Base::State, offset))
+                LoweredBinding::Location(Location::new(Base::State, offset))
             }
-            _ => Binding::Value(Expr::skip()),
+            _ => LoweredBinding::Value(Expr::skip()),
         });
         Ok(Self {
             model,
@@ -207,7 +207,7 @@ impl<'m> Lowerer<'m> {
         condition: Option<&Expression>,
     ) -> (Expr, Capture) {
         for (parameter, &argument) in header.parameters.iter().zip(arguments) {
-            self.bindings[parameter.variable] = Binding::Value(Expr::constant(argument));
+            self.bindings[parameter.variable] = LoweredBinding::Value(Expr::constant(argument));
         }
         let has_writes = self.summaries.summarize_entry(header, condition).has_writes;
         let capture = if has_writes {

@@ -12,7 +12,7 @@ const MAX_SUBSTITUTED_SIZE: usize = 32;
 
 /// What a name or a designator denotes.
 #[derive(Clone)]
-pub enum Binding {
+pub enum LoweredBinding {
     /// A defined, read-only scalar.
     Value(Expr),
     /// The code of a read-only scalar, which may be undefined.
@@ -119,28 +119,28 @@ impl Lowerer<'_> {
         for Alias { variable, value } in aliases {
             self.bindings[*variable] = if value.is_designator() {
                 match self.lower_designator(value) {
-                    Binding::Location(location) => {
-                        Binding::Location(self.capture_location(location, capture, prelude))
+                    LoweredBinding::Location(location) => {
+                        LoweredBinding::Location(self.capture_location(location, capture, prelude))
                     }
                     binding => binding,
                 }
             } else if self.model.types.is_scalar(value.type_id) {
                 let value = self.lower_scalar(value);
-                Binding::Value(self.capture_value(value, capture, prelude))
+                LoweredBinding::Value(self.capture_value(value, capture, prelude))
             } else {
-                Binding::Location(self.lower_aggregate(value, prelude))
+                LoweredBinding::Location(self.lower_aggregate(value, prelude))
             };
         }
     }
 
-    pub(super) fn lower_designator(&mut self, designator: &Expression) -> Binding {
+    pub(super) fn lower_designator(&mut self, designator: &Expression) -> LoweredBinding {
         let types = &self.model.types;
         match &designator.kind {
             ExpressionKind::Variable(variable) => self.bindings[*variable].clone(),
             ExpressionKind::Field { record, field }
                 if let TypeKind::Record { fields } = &types[record.type_id].kind =>
             {
-                Binding::Location(
+                LoweredBinding::Location(
                     self.lower_location(record)
                         .add_offset(fields[*field].offset),
                 )
@@ -152,7 +152,7 @@ impl Lowerer<'_> {
                 let (array, value) = (self.lower_location(array), self.lower_scalar(value));
                 let failure = self.intern_violation(designator.span);
                 let offset = types.get_domain(index).compute_offset(value, failure);
-                Binding::Location(array.add_index(offset, self.count_slots(element)))
+                LoweredBinding::Location(array.add_index(offset, self.count_slots(element)))
             }
             _ => unreachable!("the type checker requires a designator"),
         }
@@ -161,19 +161,19 @@ impl Lowerer<'_> {
     /// Lowers a designator that is writable or an aggregate.
     pub(super) fn lower_location(&mut self, designator: &Expression) -> Location {
         match self.lower_designator(designator) {
-            Binding::Location(location) => location,
+            LoweredBinding::Location(location) => location,
             _ => unreachable!("only a read-only scalar has no location"),
         }
     }
 
-    /// Returns the code of a scalar designator of `type_id` that is not a [`Binding::Value`].
-    pub(super) fn load_code(&self, binding: Binding, type_id: TypeId) -> Expr {
+    /// Returns the code of a scalar designator of `type_id` that is not a [`LoweredBinding::Value`].
+    pub(super) fn load_code(&self, binding: LoweredBinding, type_id: TypeId) -> Expr {
         match binding {
-            Binding::Code(code) => code,
-            Binding::Location(location) => {
+            LoweredBinding::Code(code) => code,
+            LoweredBinding::Location(location) => {
                 Expr::load(location, self.model.types.get_domain(type_id).get_codes())
             }
-            Binding::Value(_) => unreachable!("a value has no code"),
+            LoweredBinding::Value(_) => unreachable!("a value has no code"),
         }
     }
 

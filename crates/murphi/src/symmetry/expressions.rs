@@ -2,7 +2,7 @@
 //! ordering on scalarsets.
 
 use super::access::{Access, Location, Operation, Value};
-use super::walker::{Binding, Iteration, Walker};
+use super::walker::{Iteration, Walker, WalkerBinding};
 use crate::ensure_stack;
 use crate::typed::{Expression, ExpressionKind};
 
@@ -10,8 +10,8 @@ impl Walker<'_> {
     /// Records the reads and effects of evaluating `expression`.
     pub(super) fn visit_expression(&mut self, expression: &Expression) -> Value {
         match self.visit_reference(expression) {
-            Binding::Value(value) => value,
-            Binding::Location(location) => {
+            WalkerBinding::Value(value) => value,
+            WalkerBinding::Location(location) => {
                 self.record_access(Some(location), Operation::Read);
                 Value::Unknown
             }
@@ -27,18 +27,18 @@ impl Walker<'_> {
     /// Returns the location of a designator without reading it; `None` for a read-only copy.
     pub(super) fn visit_location(&mut self, designator: &Expression) -> Option<Location> {
         match self.visit_reference(designator) {
-            Binding::Location(location) => Some(location),
-            Binding::Value(_) => None,
+            WalkerBinding::Location(location) => Some(location),
+            WalkerBinding::Value(_) => None,
         }
     }
 
     /// Resolves a designator without reading it, and evaluates any other expression.
-    pub(super) fn visit_reference(&mut self, expression: &Expression) -> Binding {
+    pub(super) fn visit_reference(&mut self, expression: &Expression) -> WalkerBinding {
         ensure_stack(|| match &expression.kind {
             &ExpressionKind::Constant(value) => {
                 let reason = "a constant singles out one of its values";
                 self.reject_scalarset(expression.type_id, expression.span.line, reason);
-                Binding::Value(Value::Constant(value))
+                WalkerBinding::Value(Value::Constant(value))
             }
             &ExpressionKind::Variable(variable) => self.get_binding(variable),
             ExpressionKind::Field { record, field } => {
@@ -50,7 +50,7 @@ impl Walker<'_> {
             }
             _ => {
                 self.visit_operation(expression);
-                Binding::Value(Value::Unknown)
+                WalkerBinding::Value(Value::Unknown)
             }
         })
     }
@@ -75,9 +75,9 @@ pub(super) fn has_side_effect(iteration: &Iteration, accesses: &[Access]) -> boo
     iteration.has_cover || (accesses.iter()).any(|access| access.is_shared_write(iteration.serial))
 }
 
-fn extend_path(location: Option<Location>, step: Value) -> Binding {
-    location.map_or(Binding::Value(Value::Unknown), |mut location| {
+fn extend_path(location: Option<Location>, step: Value) -> WalkerBinding {
+    location.map_or(WalkerBinding::Value(Value::Unknown), |mut location| {
         location.path.push(step);
-        Binding::Location(location)
+        WalkerBinding::Location(location)
     })
 }

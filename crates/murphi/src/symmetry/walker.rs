@@ -13,7 +13,7 @@ const MAX_CALL_COUNT: usize = 200_000;
 
 /// What a name stands for during the walk.
 #[derive(Clone)]
-pub(super) enum Binding {
+pub(super) enum WalkerBinding {
     Location(Location),
     Value(Value),
 }
@@ -32,7 +32,7 @@ pub(super) struct Iteration {
 
 pub(super) struct Walker<'model> {
     pub model: &'model TypedModel,
-    pub bindings: HashMap<VariableId, Binding>,
+    pub bindings: HashMap<VariableId, WalkerBinding>,
     /// The accesses of the enclosing iterations, in program order.
     pub accesses: Vec<Access>,
     pub iterations: Vec<Iteration>,
@@ -139,9 +139,9 @@ impl Walker<'_> {
         }
     }
 
-    pub fn get_binding(&self, variable: VariableId) -> Binding {
+    pub fn get_binding(&self, variable: VariableId) -> WalkerBinding {
         let create_location = |frame| {
-            Binding::Location(Location {
+            WalkerBinding::Location(Location {
                 variable,
                 frame,
                 path: Vec::new(),
@@ -206,7 +206,7 @@ impl Walker<'_> {
             let variable = &model.variables[parameter];
             let binding = match variable.kind {
                 VariableKind::ReferenceParameter => self.visit_reference(argument),
-                _ => Binding::Value(self.visit_expression(argument)),
+                _ => WalkerBinding::Value(self.visit_expression(argument)),
             };
             bindings.insert(parameter, binding);
         }
@@ -224,7 +224,7 @@ impl Walker<'_> {
         if function.is_recursive {
             // The one visit of the body also stands for the recursive calls, with any argument.
             for binding in bindings.values_mut() {
-                if let Binding::Value(value) = binding {
+                if let WalkerBinding::Value(value) = binding {
                     *value = Value::Unknown;
                 }
             }
@@ -275,7 +275,7 @@ impl Walker<'_> {
 
     fn bind_quantified(&mut self, variable: VariableId) -> Serial {
         let serial = self.allocate_serial();
-        let binding = Binding::Value(Value::Quantified(serial));
+        let binding = WalkerBinding::Value(Value::Quantified(serial));
         self.bindings.insert(variable, binding);
         serial
     }

@@ -19,7 +19,7 @@ pub type Item = Spanned<ItemKind>;
 
 /// `a, b: value`.
 #[derive(Debug)]
-pub struct Binding<T> {
+pub struct NameGroup<T> {
     pub names: Vec<Name>,
     pub value: T,
 }
@@ -99,7 +99,7 @@ pub enum TypeKind {
     Range(Box<[Expression; 2]>),
     Enum(Vec<Name>),
     Scalarset(Box<Expression>),
-    Record(Vec<Binding<Type>>),
+    Record(Vec<NameGroup<Type>>),
     Array {
         index: Box<Type>,
         element: Box<Type>,
@@ -119,7 +119,7 @@ pub enum StatementKind {
     ),
     For(Box<Quantifier>, Vec<Statement>),
     While(Expression, Vec<Statement>),
-    Alias(Vec<Binding<Expression>>, Vec<Statement>),
+    Alias(Vec<NameGroup<Expression>>, Vec<Statement>),
     Call(Call),
     Return(Option<Expression>),
     Property(Property),
@@ -150,9 +150,9 @@ pub struct Property {
 /// A `const`, `type` or `var` section.
 #[derive(Debug)]
 pub enum Section {
-    Constants(Vec<Binding<Expression>>),
-    Types(Vec<Binding<Type>>),
-    Variables(Vec<Binding<Type>>),
+    Constants(Vec<NameGroup<Expression>>),
+    Types(Vec<NameGroup<Type>>),
+    Variables(Vec<NameGroup<Type>>),
 }
 
 #[derive(Debug)]
@@ -164,7 +164,7 @@ pub struct Body {
 #[derive(Debug)]
 pub struct Parameter {
     pub is_reference: bool,
-    pub binding: Binding<Type>,
+    pub binding: NameGroup<Type>,
 }
 
 #[derive(Debug)]
@@ -191,5 +191,5 @@ pub enum ItemKind {
     },
     Property(Property),
     Ruleset(Spanned<Vec<Quantifier>>, Vec<Item>),
-    Alias(Spanned<Vec<Binding<Expression>>>, Vec<Item>),
+    Alias(Spanned<Vec<NameGroup<Expression>>>, Vec<Item>),
 }

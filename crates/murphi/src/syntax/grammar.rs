@@ -63,8 +63,8 @@ peg::parser! {
 
         rule list<T>(element: rule<T>) -> Vec<T> = elements:(element() ++ ",") ","? { elements }
 
-        rule binding<T>(value: rule<T>) -> Binding<T>
-            = names:list(<name()>) ":" value:value() ";"* { Binding { names, value } }
+        rule binding<T>(value: rule<T>) -> NameGroup<T>
+            = names:list(<name()>) ":" value:value() ";"* { NameGroup { names, value } }
 
         rule end(closer: rule<()>) = "end" / quiet!{closer()}
 

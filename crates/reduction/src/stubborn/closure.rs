@@ -29,7 +29,7 @@ impl Valuation {
 }
 
 /// The state-dependent input of a closure.
-pub(super) struct Context<'a> {
+pub(super) struct ClosureInput<'a> {
     pub graph: &'a Graph,
     pub valuation: &'a Valuation,
     /// The rules that are not blocked.
@@ -59,7 +59,7 @@ impl Closure {
     /// the set of that seed.
     pub fn close_seed(
         &mut self,
-        context: &Context,
+        context: &ClosureInput,
         seed: usize,
         earlier_seeds: &[usize],
         active_limit: usize,
@@ -93,7 +93,7 @@ impl Closure {
 
     /// Sets `enabling_set` to the cheapest set of rules of which one must fire before `node` is
     /// enabled or fails. Returns false if `node` is not blocked.
-    fn choose_enabling_set(&mut self, context: &Context, node: &Node) -> bool {
+    fn choose_enabling_set(&mut self, context: &ClosureInput, node: &Node) -> bool {
         reset_set(&mut self.failure_writers, self.members.len());
         let mut best_cost = None;
         for conjunct in &node.conjuncts {
@@ -122,7 +122,7 @@ impl Closure {
         best_cost.is_some()
     }
 
-    fn add_members(&mut self, context: &Context, nodes: &FixedBitSet) {
+    fn add_members(&mut self, context: &ClosureInput, nodes: &FixedBitSet) {
         let blocks = self.members.as_mut_slice().iter_mut().zip(nodes.as_slice());
         for (block_index, (members, &nodes)) in blocks.enumerate() {
             let mut added = nodes & !*members;

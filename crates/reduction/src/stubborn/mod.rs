@@ -12,7 +12,7 @@ use fleetcheck_codegen::{CompiledModel, Predicates};
 use fleetcheck_model::ir::RECURSION_STACK_BYTES;
 use fleetcheck_model::{CompileError, Model, Outcome, StubbornSets};
 
-use closure::{Closure, Context, Valuation, reset_set};
+use closure::{Closure, ClosureInput, Valuation, reset_set};
 use graph::Graph;
 
 /// Bound on rule instances plus property conjuncts. The conflict matrix is quadratic in it.
@@ -154,7 +154,7 @@ impl StubbornSets for GuardedStubbornSets {
     fn select_rules(&self, state: &[u64], selected: &mut [u64]) {
         WORKSPACE.with_borrow_mut(|workspace| {
             self.classify_rules(state, workspace);
-            let context = Context {
+            let context = ClosureInput {
                 graph: &self.graph,
                 valuation: &workspace.valuation,
                 active_rules: &workspace.active_rules,

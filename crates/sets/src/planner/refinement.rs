@@ -1,8 +1,8 @@
-//! Improves a plan that has a key on *descents*: sequences of cores from a start state on, each drawn
+//! Improves a plan that has a key on *core samples*: sequences of cores from a start state on, each drawn
 //! among the successors of the one before.
 //!
 //! The draws depend only on the key and a seed, so all plans search the same states, and their work can
-//! be compared. The sets that a descent finds are also the diagram on which fields are sifted.
+//! be compared. The sets that a core sample finds are also the diagram on which fields are sifted.
 
 use std::time::{Duration, Instant};
 
@@ -23,21 +23,21 @@ use crate::term::TermId;
 use crate::{Plan, RuleSelection, SetId, SetResult};
 
 const ALL_RULES: Source = Source::Rules(RuleSelection::All);
-/// The descents of a small model repeat each other, and would never use up their work.
+/// The core samples of a small model repeat each other, and would never use up their work.
 const MAX_CORE_COUNT: usize = 2000;
 /// A core is drawn in proportion to this power of the states that reach it. Large cores take most of a
-/// search's work, but descents through them alone are too short to exercise every field.
+/// search's work, but core samples through them alone are too short to exercise every field.
 const WEIGHT_EXPONENT: f64 = 0.3;
 /// A comparison on this many cores shows half of the logarithm of its ratio to be real.
 const HALF_CONFIDENCE_CORE_COUNT: f64 = 16.0;
 
-pub struct Descents<'a> {
+pub struct CoreSamples<'a> {
     pub setup: &'a TrialSetup<'a>,
     pub start_states: &'a [Vec<u64>],
     pub seed: u64,
 }
 
-/// A plan with what it has achieved on the descents.
+/// A plan with what it has achieved on the core samples.
 #[derive(Clone)]
 pub struct Candidate {
     pub plan: Plan,
@@ -65,7 +65,7 @@ impl Candidate {
     }
 }
 
-impl Descents<'_> {
+impl CoreSamples<'_> {
     /// Searches as many cores as `max_work` allows. Returns `None` if that is none.
     pub fn measure_plan(&self, plan: &Plan, max_work: u64) -> Option<Candidate> {
         self.search_cores(plan, max_work, MAX_CORE_COUNT)
@@ -75,7 +75,7 @@ impl Descents<'_> {
         let (mut random, mut closures) = (fastrand::Rng::with_seed(self.seed), Vec::new());
         let candidate = self.setup.run_search(plan, max_work, |scope| {
             while closures.len() < core_count
-                && (self.search_descent(scope, &mut random, core_count, &mut closures)).is_ok()
+                && (self.search_core_sample(scope, &mut random, core_count, &mut closures)).is_ok()
             {
             }
             let (sets, works): (Vec<_>, _) = closures.into_iter().unzip();
@@ -90,7 +90,7 @@ impl Descents<'_> {
     }
 
     /// Appends the closed set of each core and the work so far to `closures`, up to `core_count`.
-    fn search_descent(
+    fn search_core_sample(
         &self,
         scope: &mut Scope,
         random: &mut fastrand::Rng,

@@ -18,7 +18,7 @@ use super::core_split::split_core;
 use super::path::create_path;
 use super::plan_search::search_plans;
 use super::probe::Probe;
-use super::refinement::{Candidate, Descents};
+use super::refinement::{Candidate, CoreSamples};
 use super::sample::Sample;
 use super::trial::{Measurement, Submodel, TrialSetup, WORK_PER_SECOND, find_best_rate};
 use crate::{Plan, SetSpace, SymbolicModel};
@@ -41,13 +41,13 @@ const LARGE_SUBMODEL_FACTOR: f64 = 3.0;
 /// the nominal rate below which no larger size is tried.
 const SCREENING_STAGES: [(f64, f64); 3] = [(0.3, 0.0), (1.0, 0.25e6), (3.0, 0.0)];
 const MAX_COMPARED_RATIO: u64 = 4;
-/// The shares of a refinement for one search of the descents, and for one sifting.
-const DESCENT_SHARE: f64 = 0.1;
+/// The shares of a refinement for one search of the core samples, and for one sifting.
+const CORE_SAMPLE_SHARE: f64 = 0.1;
 const SIFTING_SHARE: f64 = 0.15;
 /// With less work, a plan is fitted to a few cores, and is often worse on the others.
-const DESCENT_WORK_RANGE: (u64, u64) = (2_000_000, 20_000_000);
+const CORE_SAMPLE_WORK_RANGE: (u64, u64) = (2_000_000, 20_000_000);
 /// The memory of one thread for the least of that work.
-pub const MIN_REFINEMENT_BYTES: u64 = 2 * BYTES_PER_WORK * DESCENT_WORK_RANGE.0;
+pub const MIN_REFINEMENT_BYTES: u64 = 2 * BYTES_PER_WORK * CORE_SAMPLE_WORK_RANGE.0;
 
 pub type Trials = Vec<(Submodel, Measurement)>;
 
@@ -266,53 +266,54 @@ impl<'a> Round<'a> {
         work_ratio
     }
 
-    fn create_descents(&self, seed: u64) -> Descents<'_> {
-        Descents {
+    fn create_core_samples(&self, seed: u64) -> CoreSamples<'_> {
+        CoreSamples {
             setup: &self.setup,
             start_states: &self.start_states,
             seed: self.shared_seed ^ seed,
         }
     }
 
-    fn compute_descent_work(&self, seconds: f64) -> u64 {
-        let work = (DESCENT_SHARE * seconds * WORK_PER_SECOND) as u64;
-        (work.clamp(DESCENT_WORK_RANGE.0, DESCENT_WORK_RANGE.1))
+    fn compute_core_sample_work(&self, seconds: f64) -> u64 {
+        let work = (CORE_SAMPLE_SHARE * seconds * WORK_PER_SECOND) as u64;
+        (work.clamp(CORE_SAMPLE_WORK_RANGE.0, CORE_SAMPLE_WORK_RANGE.1))
             .min(self.setup.memory_limit / BYTES_PER_WORK / 2)
     }
 
     /// Refines the best of `plans` for about `seconds`, with the key of the round.
     pub fn refine_plan(&self, plans: [&Plan; 2], member_seed: u64, seconds: f64) -> Option<Plan> {
-        let (start, descents) = (Instant::now(), self.create_descents(0));
-        let work = self.compute_descent_work(seconds);
+        let (start, core_samples) = (Instant::now(), self.create_core_samples(0));
+        let work = self.compute_core_sample_work(seconds);
         let candidates = plans
             .par_iter()
-            .map(|plan| descents.measure_plan(plan, work));
+            .map(|plan| core_samples.measure_plan(plan, work));
         let candidates: Vec<_> = candidates.collect();
         let first = candidates[0].as_ref()?;
         let get_ratio = |candidate: &&Candidate| candidate.compute_work_ratio(first);
         let initial = (candidates.iter().flatten())
             .max_by(|left, right| get_ratio(left).total_cmp(&get_ratio(right)))?;
         let sifting_time = Duration::from_secs_f64(SIFTING_SHARE * seconds);
-        let deadline =
-            start + Duration::from_secs_f64((1.0 - SIFTING_SHARE - 2.0 * DESCENT_SHARE) * seconds);
+        let deadline = start
+            + Duration::from_secs_f64((1.0 - SIFTING_SHARE - 2.0 * CORE_SAMPLE_SHARE) * seconds);
         let generator = self.create_generator(member_seed + 1);
-        let best_plan = descents.refine_plan(initial.clone(), &generator, (sifting_time, deadline));
+        let best_plan =
+            core_samples.refine_plan(initial.clone(), &generator, (sifting_time, deadline));
         Some(best_plan.plan)
     }
 
-    /// Returns how many times less work the second of `plans` needs on descents that no refinement of
+    /// Returns how many times less work the second of `plans` needs on core samples that no refinement of
     /// `seconds` has been fitted to.
-    pub fn compare_on_descents(&self, plans: [&Plan; 2], seconds: f64) -> Option<f64> {
-        let (descents, work) = (
-            self.create_descents(1),
-            self.compute_descent_work(2.0 * seconds),
+    pub fn compare_on_core_samples(&self, plans: [&Plan; 2], seconds: f64) -> Option<f64> {
+        let (core_samples, work) = (
+            self.create_core_samples(1),
+            self.compute_core_sample_work(2.0 * seconds),
         );
-        let measure_plan = |index: usize| descents.measure_plan(plans[index], work);
+        let measure_plan = |index: usize| core_samples.measure_plan(plans[index], work);
         let (first, second) = rayon::join(|| measure_plan(0), || measure_plan(1));
         let work_ratio = second?.estimate_work_ratio(&first?);
         tracing::debug!(
             work_ratio,
-            "compared a plan with the running one on descents"
+            "compared a plan with the running one on core samples"
         );
         Some(work_ratio)
     }

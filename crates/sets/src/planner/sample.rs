@@ -22,10 +22,10 @@ const MAX_CLASS_COUNT: usize = 8;
 const MAX_WALK_COUNT: usize = 32;
 
 /// A state, and the rule that a walk fired in it.
-pub type Step = (Vec<u64>, usize);
+pub type WalkStep = (Vec<u64>, usize);
 
 pub struct Sample {
-    walks: Vec<Vec<Step>>,
+    walks: Vec<Vec<WalkStep>>,
     pub states: Vec<Vec<u64>>,
     /// Per rule, the steps that fired it.
     pub firing_counts: Vec<u32>,
@@ -103,7 +103,7 @@ impl Sample {
     }
 
     /// Returns the walk with `index`, modulo their number.
-    pub fn get_walk(&self, index: u64) -> &[Step] {
+    pub fn get_walk(&self, index: u64) -> &[WalkStep] {
         &self.walks[(index % self.walks.len() as u64) as usize]
     }
 
@@ -113,7 +113,7 @@ impl Sample {
         &self,
         is_late: bool,
         random: &mut fastrand::Rng,
-    ) -> impl Iterator<Item = &Step> + use<'_> {
+    ) -> impl Iterator<Item = &WalkStep> + use<'_> {
         let (earlier, later) = self.walks.split_at(random.usize(..self.walks.len()));
         let skipped_count = random.usize(..=usize::from(is_late) * later[0].len() / 2);
         later.iter().chain(earlier).flatten().skip(skipped_count)

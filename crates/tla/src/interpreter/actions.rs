@@ -8,7 +8,7 @@ use super::binders::{
     visit_quantifier_bindings,
 };
 use super::enabled::may_have_primes;
-use super::environment::{Assignment, Context, Frame, StateView};
+use super::environment::{Assignment, EvaluationContext, Frame, StateView};
 use super::evaluator::Environment;
 use super::expressions::{
     evaluate, evaluate_bool, evaluate_set, is_unchanged, select_arm, select_branch, test_all,
@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// Receives each extension of the assignments that satisfies a formula. Returns true to stop.
-pub type Continuation<'a> = &'a mut dyn FnMut(&Context) -> Result<bool>;
+pub type Continuation<'a> = &'a mut dyn FnMut(&EvaluationContext) -> Result<bool>;
 
 /// Returns whether `proceed` asked to stop.
 pub fn solve_formula(
@@ -97,7 +97,10 @@ pub fn has_solution(formula: &Expr, environment: Environment) -> Result<bool> {
 }
 
 /// Proceeds only once for all branches that assign nothing beyond `initial`.
-fn skip_repeats(initial: &Context, proceed: Continuation) -> impl FnMut(&Context) -> Result<bool> {
+fn skip_repeats(
+    initial: &EvaluationContext,
+    proceed: Continuation,
+) -> impl FnMut(&EvaluationContext) -> Result<bool> {
     let initial_id = initial.get_assignment_id();
     let mut has_proceeded = false;
     move |context| {
@@ -173,12 +176,12 @@ fn solve_builtin(
         },
         (Builtin::KeepVariables, [action, indexes @ ..]) => {
             let is_later = |variable| indexes.iter().any(|it| it.get_index() == variable);
-            let inner = Context {
+            let inner = EvaluationContext {
                 kept_variables: &add_kept_variables(environment, is_later),
                 ..*context
             };
             solve_formula(action, environment.with_context(&inner), &mut |solved| {
-                proceed(&Context {
+                proceed(&EvaluationContext {
                     kept_variables: context.kept_variables,
                     ..*solved
                 })
@@ -186,13 +189,13 @@ fn solve_builtin(
         }
         (Builtin::Compose, [first, second]) if !is_step_complete(environment) => {
             let is_assigned = |variable| !context.next.is_unassigned(variable);
-            let initial = Context {
+            let initial = EvaluationContext {
                 kept_variables: &add_kept_variables(environment, is_assigned),
                 ..*context
             };
             visit_middle_states(first, environment.with_context(&initial), &mut |middle| {
                 solve_formula(second, environment.with_context(middle), &mut |solved| {
-                    proceed(&Context {
+                    proceed(&EvaluationContext {
                         next: solved.next,
                         ..*context
                     })
@@ -233,7 +236,7 @@ fn is_step_complete(environment: Environment) -> bool {
     !variables.any(|it| environment.context.next.is_unassigned(it))
 }
 
-/// Returns [`Context::kept_variables`] together with the variables that satisfy `is_added`.
+/// Returns [`EvaluationContext::kept_variables`] together with the variables that satisfy `is_added`.
 fn add_kept_variables(environment: Environment, is_added: impl Fn(usize) -> bool) -> Vec<bool> {
     let kept_variables = environment.context.kept_variables;
     let variables = 0..environment.evaluator.specification.variables.len();
@@ -251,7 +254,7 @@ pub fn visit_middle_states(
     if (evaluator.specification).has_unmapped_variables(context.instance) {
         return Err(Diagnostic::unsupported(None, Builtin::MAPPED_COMPOSITION));
     }
-    let first_context = Context {
+    let first_context = EvaluationContext {
         next: StateView::Partial(None),
         id: evaluator.create_id(),
         instance: None,
@@ -265,7 +268,7 @@ pub fn visit_middle_states(
             solved.next.get_variable(variable).or(kept).cloned()
         };
         let middle = Vec::from_iter((0..evaluator.specification.variables.len()).map(get_value));
-        visit(&Context {
+        visit(&EvaluationContext {
             current: StateView::Intermediate(&middle),
             next: context.next,
             id: evaluator.create_id(),
@@ -342,13 +345,13 @@ fn solve_universal(
     let initial = environment.context;
     let binding_count = (sets.iter().map(|it| it.len())).fold(1, usize::saturating_mul);
     for position in first_position..binding_count {
-        let mut solve_rest = |context: &Context| {
+        let mut solve_rest = |context: &EvaluationContext| {
             let environment = environment.with_context(context);
             solve_universal(bounds, sets, position + 1, body, environment, proceed)
         };
         // A last solution that assigns nothing continues in this loop, so that a guard does not nest.
         let mut has_pending_solution = false;
-        let mut resume = |context: &Context| {
+        let mut resume = |context: &EvaluationContext| {
             if context.get_assignment_id() == initial.get_assignment_id() {
                 has_pending_solution = true;
                 return Ok(false);

@@ -1,7 +1,7 @@
 //! Actions as predicates.
 
 use super::actions::{complete_state, has_solution, solve_formula, visit_middle_states};
-use super::environment::{Context, Referent, StateView, search_local};
+use super::environment::{EvaluationContext, Referent, StateView, search_local};
 use super::evaluator::Environment;
 use super::expressions::evaluate_bool;
 use super::unchanged::can_change;
@@ -17,7 +17,7 @@ pub fn is_enabled(operands: &[Expr], environment: Environment) -> Result<bool> {
         let context = evaluator.create_context(StateView::Complete(&state), StateView::Absent);
         return is_enabled(operands, environment.with_context(&context));
     }
-    let context = Context {
+    let context = EvaluationContext {
         is_existential: true,
         instance: operands.get(1).map(Expr::get_index),
         ..evaluator.create_context(environment.context.current, StateView::Partial(None))
@@ -36,7 +36,7 @@ pub fn is_enabled(operands: &[Expr], environment: Environment) -> Result<bool> {
 
 /// Whether the composition of `operands` holds. The right operand is a condition.
 pub fn is_step_possible(operands: &[Expr], environment: Environment) -> Result<bool> {
-    let context = Context {
+    let context = EvaluationContext {
         is_existential: true,
         kept_variables: &[],
         ..*environment.context

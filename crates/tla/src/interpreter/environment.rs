@@ -179,7 +179,7 @@ impl<'a> StateView<'a> {
 
 /// At most one of the two states is partial.
 #[derive(Clone, Copy)]
-pub struct Context<'a> {
+pub struct EvaluationContext<'a> {
     pub current: StateView<'a>,
     pub next: StateView<'a>,
     /// Differs between contexts that differ in more than their assignments. Odd under a prime.
@@ -193,7 +193,7 @@ pub struct Context<'a> {
     pub kept_variables: &'a [bool],
 }
 
-impl<'a> Context<'a> {
+impl<'a> EvaluationContext<'a> {
     pub fn is_primed(&self) -> bool {
         self.id % 2 == 1
     }

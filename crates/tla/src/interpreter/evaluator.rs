@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use super::Interpreter;
 use super::environment::{
-    Cache, CachedValue, Context, Frame, Operator, Referent, Scope, StateView, find_local,
+    Cache, CachedValue, EvaluationContext, Frame, Operator, Referent, Scope, StateView, find_local,
 };
 use super::expressions::evaluate;
 use super::set_cache::SetCache;
@@ -42,7 +42,7 @@ pub struct ReferenceEvaluator<'a> {
 pub struct Environment<'a> {
     pub evaluator: &'a ReferenceEvaluator<'a>,
     pub scope: Scope<'a>,
-    pub context: &'a Context<'a>,
+    pub context: &'a EvaluationContext<'a>,
 }
 
 impl<'a> ReferenceEvaluator<'a> {
@@ -73,9 +73,13 @@ impl<'a> ReferenceEvaluator<'a> {
         self.last_id.get()
     }
 
-    pub fn create_context<'b>(&self, current: StateView<'b>, next: StateView<'b>) -> Context<'b> {
+    pub fn create_context<'b>(
+        &self,
+        current: StateView<'b>,
+        next: StateView<'b>,
+    ) -> EvaluationContext<'b> {
         let id = self.create_id();
-        Context {
+        EvaluationContext {
             current,
             next,
             id,
@@ -164,7 +168,7 @@ impl<'a> Environment<'a> {
         Self { scope, ..self }
     }
 
-    pub fn with_context(self, context: &'a Context<'a>) -> Self {
+    pub fn with_context(self, context: &'a EvaluationContext<'a>) -> Self {
         Self { context, ..self }
     }
 

@@ -5,7 +5,7 @@ use std::slice;
 
 use super::actions::{complete_state, solve_conjuncts, solve_formula};
 use super::binders::{evaluate_bounds, visit_quantifier_bindings};
-use super::environment::{Context, Referent, Scope, search_local};
+use super::environment::{EvaluationContext, Referent, Scope, search_local};
 use super::evaluator::Environment;
 use super::expressions::{evaluate_bool, is_unchanged, select_arm, select_branch, test_any};
 use super::steps::{describe_argument, split_formula};
@@ -16,7 +16,7 @@ use crate::{Binder, Builtin, DefinitionId, Expr, ExprKind, Result, Specification
 pub const GUARDED_CALL_BUDGET: u64 = 1 << 20;
 
 /// Receives the arguments of the call, and a solution that contains it. Returns true to stop.
-type CallContinuation<'a> = &'a mut dyn FnMut(&[Value], &Context) -> Result<bool>;
+type CallContinuation<'a> = &'a mut dyn FnMut(&[Value], &EvaluationContext) -> Result<bool>;
 
 /// The definitions that may call `action`, directly or indirectly.
 pub struct Callers {

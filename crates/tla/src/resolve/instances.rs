@@ -7,7 +7,7 @@ use super::Resolver;
 use super::modules::{Exports, import_module};
 use super::overrides::separate_overridden_members;
 use super::references::{expand_operator, resolve_argument};
-use super::scope::{Binding, Captures, Scope, Target, Visibility};
+use super::scope::{Captures, Scope, ScopeEntry, Target, Visibility};
 use crate::specification::ModuleInstance;
 use crate::syntax::ast::{Instance, Module, Name};
 use crate::{Builtin, DefinitionId, Diagnostic, Expr, ExprKind, Result, Span};
@@ -40,7 +40,7 @@ impl<'a> Instantiation<'a> {
         resolver: &mut Resolver<'a>,
         name: &Name,
         arity: Option<usize>,
-    ) -> Result<Option<Binding<'a>>> {
+    ) -> Result<Option<ScopeEntry<'a>>> {
         let (Some((instance, scope)), Some(number)) = (&mut self.site, self.number) else {
             return Ok(None);
         };
@@ -72,7 +72,7 @@ impl<'a> Instantiation<'a> {
             if let ExprKind::Variable(variable) = expression.kind
                 && resolver.specification.variables[variable] == name.text
             {
-                return Ok(Some(Binding::new(Target::Variable(variable), &[])));
+                return Ok(Some(ScopeEntry::new(Target::Variable(variable), &[])));
             }
             resolver.specification.instances[number].has_mapped_variables = true;
             let (index, _) = resolver
@@ -102,7 +102,7 @@ pub fn resolve_instance<'a>(
     resolver: &mut Resolver<'a>,
     scope: &Scope<'a>,
     instance: &'a Instance,
-) -> Result<Binding<'a>> {
+) -> Result<ScopeEntry<'a>> {
     let mut site_scope = scope.clone();
     let parameters = resolver.bind_parameters(&mut site_scope, &instance.parameters)?;
     let mut captures = scope.captures.to_vec();
@@ -144,5 +144,5 @@ pub fn resolve_instance<'a>(
     separate_overridden_members(resolver, &mut members, instance, scope);
     let signature = Vec::from_iter(instance.parameters.iter().map(|it| it.arity));
     let target = Target::Instance(parameters.into(), members.into());
-    Ok(Binding::new(target, &signature))
+    Ok(ScopeEntry::new(target, &signature))
 }

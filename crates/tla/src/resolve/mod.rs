@@ -22,7 +22,7 @@ use indexmap::IndexSet;
 use itertools::Itertools;
 
 use self::instances::Instantiation;
-use self::scope::{Binding, Captures, Scope, Target};
+use self::scope::{Captures, Scope, ScopeEntry, Target};
 use crate::config::Config;
 use crate::limits::EXPANSION_LIMIT;
 use crate::modules::ModuleSet;
@@ -147,7 +147,7 @@ impl<'a> Resolver<'a> {
 
     fn bind_local(&mut self, scope: &mut Scope<'a>, name: &str, signature: &[usize]) -> LocalId {
         let local = self.create_local(name);
-        let binding = Binding::new(Target::Local(local), signature);
+        let binding = ScopeEntry::new(Target::Local(local), signature);
         scope.locals.push((name.to_owned(), binding));
         local
     }
@@ -198,7 +198,7 @@ impl<'a> Resolver<'a> {
         name: &Name,
         captures: &Captures,
         signature: &[usize],
-    ) -> Result<(DefinitionId, Binding<'a>)> {
+    ) -> Result<(DefinitionId, ScopeEntry<'a>)> {
         let id = self.origins.len();
         self.check_definition_count(name.span)?;
         let mut parameters = Vec::from_iter(captures.iter().map(|(local, _)| *local));
@@ -222,7 +222,7 @@ impl<'a> Resolver<'a> {
             source: None,
         });
         let target = Target::Definition(id, captures.clone());
-        Ok((id, Binding::new(target, signature)))
+        Ok((id, ScopeEntry::new(target, signature)))
     }
 
     /// `parameters` are those after the captures.

@@ -7,7 +7,7 @@ use super::Resolver;
 use super::constant_levels::has_nonconstant_operator;
 use super::expressions::{RecursiveDeclarations, resolve_expression, resolve_operator};
 use super::instances::{Instantiation, resolve_instance};
-use super::scope::{Binding, Scope, Target, Visibility};
+use super::scope::{Scope, ScopeEntry, Target, Visibility};
 use crate::community::Recognition;
 use crate::library::NON_NATIVE_OPERATORS;
 use crate::limits::grow_stack;
@@ -206,7 +206,7 @@ impl<'a> ModuleBuilder<'a, '_> {
             }
             Unit::Module(module) => {
                 let scope = &mut self.exports.scope;
-                let binding = Binding::new(Target::Module(module, scope.clone().into()), &[]);
+                let binding = ScopeEntry::new(Target::Module(module, scope.clone().into()), &[]);
                 let key = format!("MODULE {}", module.name.text);
                 scope.import(&key, &binding, Visibility::Parameter);
                 Ok(())
@@ -214,7 +214,7 @@ impl<'a> ModuleBuilder<'a, '_> {
         }
     }
 
-    fn declare(&mut self, name: &Name, signature: &[usize]) -> Result<(usize, Binding<'a>)> {
+    fn declare(&mut self, name: &Name, signature: &[usize]) -> Result<(usize, ScopeEntry<'a>)> {
         let scope = &self.exports.scope;
         let (id, binding) = (self.resolver).declare_definition(name, &scope.captures, signature)?;
         self.resolver.origins[id].has_module_parameters = scope.has_parameters;
@@ -243,7 +243,7 @@ impl<'a> ModuleBuilder<'a, '_> {
             (None, None) => {
                 let variables = &mut self.resolver.specification.variables;
                 variables.push(name.text.clone());
-                Binding::new(Target::Variable(variables.len() - 1), &[])
+                ScopeEntry::new(Target::Variable(variables.len() - 1), &[])
             }
         };
         (self.exports.scope).declare(name, binding, Visibility::Parameter)

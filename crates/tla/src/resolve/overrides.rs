@@ -6,7 +6,7 @@ use std::rc::Rc;
 use itertools::Itertools;
 
 use super::references::{apply_binding, forward_parameters, get_qualified_binding};
-use super::scope::{Binding, Scope, Target, Visibility};
+use super::scope::{Scope, ScopeEntry, Target, Visibility};
 use super::{Origin, Resolver};
 use crate::config::{Override, Replacement};
 use crate::rewrite::is_recursive;
@@ -213,7 +213,7 @@ fn find_targets(resolver: &Resolver, entry: &Override, id: DefinitionId) -> Vec<
 fn redirect_definition(
     resolver: &mut Resolver,
     id: DefinitionId,
-    replacement: &Binding,
+    replacement: &ScopeEntry,
     span: Span,
 ) -> Result<()> {
     let definition = &resolver.specification.definitions[id];

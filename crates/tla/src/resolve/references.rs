@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::Resolver;
 use super::expressions::resolve_expression;
-use super::scope::{Binding, Captures, Scope, Target};
+use super::scope::{Captures, Scope, ScopeEntry, Target};
 use super::subexpressions::{Selection, select_subexpression};
 use crate::rewrite::substitute_locals;
 use crate::syntax::ast::{Name, Segment, Syntax, SyntaxKind};
@@ -140,7 +140,7 @@ pub fn resolve_qualified_name<'a>(
     apply_binding(resolver, &binding, &HashMap::new(), arguments, name.span)
 }
 
-pub fn get_qualified_binding<'a>(scope: &Scope<'a>, name: &Name) -> Result<Binding<'a>> {
+pub fn get_qualified_binding<'a>(scope: &Scope<'a>, name: &Name) -> Result<ScopeEntry<'a>> {
     let mut path = name.text.split('!');
     let first = path.next().and_then(|text| scope.find_binding(text));
     let last = path.fold(first, |binding, text| match binding?.target {
@@ -152,7 +152,7 @@ pub fn get_qualified_binding<'a>(scope: &Scope<'a>, name: &Name) -> Result<Bindi
     last.map_or_else(|| scope.get_binding(name), Ok)
 }
 
-fn check_argument_count(name: &Name, binding: &Binding, count: usize) -> Result<()> {
+fn check_argument_count(name: &Name, binding: &ScopeEntry, count: usize) -> Result<()> {
     let expected_count = binding.signature.len();
     if count == expected_count {
         return Ok(());
@@ -171,7 +171,7 @@ fn resolve_arguments<'a>(
     resolver: &mut Resolver<'a>,
     scope: &mut Scope<'a>,
     segment: &'a Segment,
-    binding: &Binding,
+    binding: &ScopeEntry,
 ) -> Result<Vec<Expr>> {
     check_argument_count(&segment.name, binding, segment.arguments.len())?;
     (segment.arguments.iter().zip(&*binding.signature))
@@ -203,14 +203,14 @@ pub fn resolve_argument<'a>(
     }
 }
 
-fn create_parameters(resolver: &mut Resolver, binding: &Binding) -> Vec<LocalId> {
+fn create_parameters(resolver: &mut Resolver, binding: &ScopeEntry) -> Vec<LocalId> {
     Vec::from_iter(binding.signature.iter().map(|_| resolver.create_local("_")))
 }
 
 /// Returns `LAMBDA a, b : Op(a, b)`, or just `Op` if it has no parameters.
 pub fn expand_operator(
     resolver: &mut Resolver,
-    binding: &Binding,
+    binding: &ScopeEntry,
     instance_arguments: &InstanceArguments,
     span: Span,
 ) -> Result<Expr> {
@@ -232,7 +232,7 @@ pub fn forward_parameters(
 ) -> Result<Vec<Expr>> {
     (parameters.iter().zip(signature))
         .map(|(&local, &arity)| {
-            let binding = Binding::new(Target::Local(local), &vec![0; arity]);
+            let binding = ScopeEntry::new(Target::Local(local), &vec![0; arity]);
             expand_operator(resolver, &binding, &HashMap::new(), span)
         })
         .collect()
@@ -240,7 +240,7 @@ pub fn forward_parameters(
 
 pub fn apply_binding(
     resolver: &mut Resolver,
-    binding: &Binding,
+    binding: &ScopeEntry,
     instance_arguments: &InstanceArguments,
     arguments: Vec<Expr>,
     span: Span,
@@ -253,7 +253,7 @@ pub fn apply_binding(
         Target::Definition(id, captures) => {
             let mut all_arguments = Vec::new();
             for (local, signature) in captures.iter() {
-                let captured = Binding::new(Target::Local(*local), signature);
+                let captured = ScopeEntry::new(Target::Local(*local), signature);
                 all_arguments.push(match instance_arguments.get(local) {
                     Some(argument) => argument.clone(),
                     None => expand_operator(resolver, &captured, &HashMap::new(), span)?,

@@ -14,7 +14,7 @@ pub type Signature = Rc<[usize]>;
 pub type Captures = Rc<[(LocalId, Signature)]>;
 
 #[derive(Clone)]
-pub struct Binding<'a> {
+pub struct ScopeEntry<'a> {
     pub target: Target<'a>,
     pub signature: Signature,
 }
@@ -43,9 +43,9 @@ pub enum Visibility {
 
 #[derive(Clone, Default)]
 pub struct Scope<'a> {
-    pub entries: HashMap<String, (Binding<'a>, Visibility)>,
+    pub entries: HashMap<String, (ScopeEntry<'a>, Visibility)>,
     /// Bound variables, parameters and `LET` definitions, innermost last.
-    pub locals: Vec<(String, Binding<'a>)>,
+    pub locals: Vec<(String, ScopeEntry<'a>)>,
     /// Those of the module's instance.
     pub captures: Captures,
     /// The number of the module's instance, unless it is the root or all instances share it.
@@ -54,7 +54,7 @@ pub struct Scope<'a> {
     pub has_parameters: bool,
 }
 
-impl<'a> Binding<'a> {
+impl<'a> ScopeEntry<'a> {
     pub fn new(target: Target<'a>, signature: &[usize]) -> Self {
         let signature = signature.into();
         Self { target, signature }
@@ -62,14 +62,14 @@ impl<'a> Binding<'a> {
 }
 
 impl<'a> Scope<'a> {
-    pub fn find_binding(&self, name: &str) -> Option<Binding<'a>> {
+    pub fn find_binding(&self, name: &str) -> Option<ScopeEntry<'a>> {
         let local = self.locals.iter().rev().find(|(text, _)| text == name);
         let entry = || self.entries.get(name).map(|(binding, _)| binding);
         let declared = local.map(|(_, binding)| binding).or_else(entry);
         declared.cloned().or_else(|| find_language_operator(name))
     }
 
-    pub fn get_binding(&self, name: &Name) -> Result<Binding<'a>> {
+    pub fn get_binding(&self, name: &Name) -> Result<ScopeEntry<'a>> {
         self.find_binding(&name.text).ok_or_else(|| {
             let hint = match name.text.as_str() {
                 "+" | "-" | "*" | "^" | "<" | ">" | "<=" | ">=" | "%" | ".." | r"\div" | "Nat" => {
@@ -96,7 +96,7 @@ impl<'a> Scope<'a> {
     pub fn declare(
         &mut self,
         name: &Name,
-        binding: Binding<'a>,
+        binding: ScopeEntry<'a>,
         visibility: Visibility,
     ) -> Result<()> {
         self.check_undefined(name)?;
@@ -106,7 +106,7 @@ impl<'a> Scope<'a> {
     }
 
     /// Adds an imported name. The first of several imports with one name stays, as in TLC.
-    pub fn import(&mut self, name: &str, binding: &Binding<'a>, visibility: Visibility) {
+    pub fn import(&mut self, name: &str, binding: &ScopeEntry<'a>, visibility: Visibility) {
         let entry = self.entries.entry(name.to_owned());
         let (_, existing) = entry.or_insert_with(|| (binding.clone(), visibility));
         if *existing == Visibility::Private {
@@ -167,15 +167,15 @@ impl<'a> Scope<'a> {
         ];
         for (signature, builtins) in natives {
             for &builtin in builtins {
-                let binding = Binding::new(Target::Builtin(builtin), signature);
+                let binding = ScopeEntry::new(Target::Builtin(builtin), signature);
                 self.import(&format!("_{builtin:?}"), &binding, Visibility::Private);
             }
         }
     }
 }
 
-fn find_language_operator<'a>(name: &str) -> Option<Binding<'a>> {
-    let create_constant = |value| Some(Binding::new(Target::Constant(value), &[]));
+fn find_language_operator<'a>(name: &str) -> Option<ScopeEntry<'a>> {
+    let create_constant = |value| Some(ScopeEntry::new(Target::Constant(value), &[]));
     let (builtin, arity) = match name {
         "TRUE" => return create_constant(Value::Bool(true)),
         "FALSE" => return create_constant(Value::Bool(false)),
@@ -207,5 +207,5 @@ fn find_language_operator<'a>(name: &str) -> Option<Binding<'a>> {
         "~>" => (Builtin::LeadsTo, 2),
         _ => return None,
     };
-    Some(Binding::new(Target::Builtin(builtin), &[0, 0][..arity]))
+    Some(ScopeEntry::new(Target::Builtin(builtin), &[0, 0][..arity]))
 }

@@ -16,6 +16,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [State spaces](design/state-spaces.md) | One engine for whole states and for sets |
 | [Flat storage](design/flat-storage.md) | Keys of dictionary ids, in quotiented tables |
 | [Memory pool](design/memory-pool.md) | One pool for each process, and spilling on many threads |
+| [Cancellation](design/cancellation.md) | One token with permanent and temporary causes, whose check is one load |
 | [Bounded spilling](design/bounded-spilling.md) | Large visited sets are divided into partitions on disk, and large rankings into slices |
 | [Liveness](design/liveness.md) | Fixpoints on a stored graph of cores |
 | [Code generation](design/code-generation.md) | Every node compiles Murphi with Cranelift |

@@ -135,3 +135,19 @@ Processor seconds on one thread of a shared machine, three runs each. The new bu
 |---|---|
 | The interpreter compares without copies, reads known operands directly, and caches its last 16 small products, power sets, function sets and results of `UNION` | Chosen. MCReachabilityTestAllGraphs takes 3.1 to 3.4 (164760f: 4.7 to 5.3) and TransitiveClosure 0.51 to 0.64 (0.59 to 0.66). CarTalkPuzzle Model_2 falls from 0.44 to 0.48 to between 0.35 and 0.38; 164760f does not evaluate its `PrintT`. |
 | The search skips the check of an absent element if it and the set are sequences of integers of one depth, and scans sets without an early exit | Rejected. TLCSailfish1 took 5.5 to 6.3 with it and 6.1 to 6.9 without (164760f: 3.6 to 4.0), and the ranges overlap. The traversal of conditions also takes longer than in 164760f. |
+
+## The import cycles that remain
+
+A `code::Node` stores its handler, a function pointer that takes `&mut Evaluator`, and the evaluator's handlers take nodes. So `code` and
+`evaluator` import each other. The ways to separate them were rejected by reading; none was measured.
+
+| Option | Why not |
+|---|---|
+| An index in the node, and a table of handlers in the evaluator | One more dependent load for each dispatch |
+| A `match` on the node's kind | It repeats for each evaluation the choice that `select_handler` makes once, which also looks at the operands. |
+| An untyped pointer | It needs `unsafe`, which the crate denies. |
+| `Node<E>`, generic in the evaluator | No cost at run time, but every type and function of the compiler gains a parameter with one value. |
+
+None would remove the cycle among the evaluator's own files: each kind of expression can contain each other kind, so their handlers are mutually
+recursive. The same holds for the parser, the resolver and the reference interpreter of `crates/tla`. One file each would remove those
+cycles, at 800 lines or more, and callbacks would only hide them. These four stay, and the workspace has no other.

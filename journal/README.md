@@ -109,4 +109,5 @@ The third fix to one mechanism starts with a review of its design note.
 | Caveats of the [clients](design/promises-clients.md), [engine](design/promises-engine.md), [languages](design/promises-languages.md), [log](design/promises-log.md) and [TLA+ evaluation](design/promises-tla-evaluation.md) | What became of each caveat in the documents |
 | [Benchmark](design/benchmark.md) | Peers in their best modes, on unlike models |
 | [Baseline](design/baseline.md) | Alternating runs against earlier commits |
+| [Where the time goes](design/where-the-time-goes.md) | The phases and long tails of the main job on 500 machines, against the limit |
 | [Roofline](design/roofline.md) | The least cost of a state on one node |

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use crate::error::describe_error;
 use crate::search::Search;
-use crate::search::step::Step;
+use crate::search::step::RoundStep;
 use crate::space::CompiledProblem;
 use crate::{EngineError, Participant, Problem, RandomPlans};
 
@@ -25,12 +25,14 @@ fn get_step_name(search: &Search, compiled: &CompiledProblem) -> String {
     let space = (search.ledger.strategy.plan.as_ref()).map_or("flat", |_| "sets");
     let goal_count = compiled.get_description().liveness.len();
     let phase = match &search.step {
-        Step::Inventory => "inventory",
-        Step::Seed => "seeding",
-        Step::Liveness(check) if check.is_constructing_counterexample() => "counterexample",
-        Step::Liveness(check) if check.is_building_graph() => "liveness-graph",
-        Step::Liveness(_) if search.ledger.liveness.decided_count < goal_count => "goal-fixpoint",
-        Step::Liveness(_) => "fairness-fixpoint",
+        RoundStep::Inventory => "inventory",
+        RoundStep::Seed => "seeding",
+        RoundStep::Liveness(check) if check.is_constructing_counterexample() => "counterexample",
+        RoundStep::Liveness(check) if check.is_building_graph() => "liveness-graph",
+        RoundStep::Liveness(_) if search.ledger.liveness.decided_count < goal_count => {
+            "goal-fixpoint"
+        }
+        RoundStep::Liveness(_) => "fairness-fixpoint",
         step => step.get_phase(),
     };
     format!("{space}/{phase}")
@@ -86,8 +88,8 @@ pub fn wait_at_breakpoint(search: &Search, compiled: &CompiledProblem) -> Result
         return Ok(());
     };
     let level = match search.step {
-        Step::Level(step) => step.level,
-        Step::Liveness(_) => round,
+        RoundStep::Level(step) => step.level,
+        RoundStep::Liveness(_) => round,
         _ => search.ledger.get_level_count(),
     };
     if !step_name.ends_with(name) || !min_level.parse().is_ok_and(|min| level >= min) {

@@ -13,7 +13,7 @@ use crate::search::Search;
 use crate::search::ledger::{Ledger, LoggedLedger};
 use crate::search::progress::{describe_coverage, describe_progress};
 use crate::search::report::{Report, StepResult};
-use crate::search::step::Step;
+use crate::search::step::RoundStep;
 use crate::space::CompiledProblem;
 use crate::store::Storage;
 use crate::store::batch_store::RoundBatches;
@@ -110,7 +110,7 @@ impl Driver {
         {
             self.search.ledger = Ledger::new(Arc::clone(strategy));
         }
-        (self.member, self.round, self.search.step) = (member, 0, Step::Inventory);
+        (self.member, self.round, self.search.step) = (member, 0, RoundStep::Inventory);
         (self.report, self.has_run_solo_rounds) = (Report::default(), false);
         self.publish_progress();
     }
@@ -134,7 +134,7 @@ impl Driver {
                 }
                 let search = postcard::to_stdvec(&self.search).expect("a search is serializable");
                 // The log may hold the published levels already, so a new strategy must follow them.
-                let is_abandoned = matches!(self.search.step, Step::Inventory)
+                let is_abandoned = matches!(self.search.step, RoundStep::Inventory)
                     || self.logged.strategy.as_ref() != Some(&self.search.ledger.strategy);
                 let entries = is_abandoned.then(|| self.logged.list_tail_entries());
                 self.report.result = StepResult::Solo(search, entries.unwrap_or_default());
@@ -154,7 +154,7 @@ impl Driver {
             self.discard_shards();
             self.strategy = strategy;
         }
-        if matches!(self.search.step, Step::Plan { .. }) {
+        if matches!(self.search.step, RoundStep::Plan { .. }) {
             let report = self.planner.run_round(&self.search, self.member)?;
             return Ok(Report {
                 result: StepResult::Plan(report),
@@ -162,7 +162,7 @@ impl Driver {
             });
         }
         self.planner.update_screening(&self.search, self.member)?;
-        if matches!(self.search.step, Step::Audit) {
+        if matches!(self.search.step, RoundStep::Audit) {
             self.planner.remember_plan(&self.strategy);
         }
         let executor = match &mut self.executor {
@@ -181,7 +181,7 @@ impl Driver {
             chunks: &self.chunks,
             batches,
         };
-        let is_new_level = matches!(search.step, Step::Level(step) if !step.is_replay);
+        let is_new_level = matches!(search.step, RoundStep::Level(step) if !step.is_replay);
         let timeout = search.planning.get_level_timeout(&search.ledger, problem);
         let (result, has_timed_out) = match timeout.filter(|_| is_new_level) {
             None => (executor.run_step(input), false),
@@ -251,7 +251,7 @@ impl Driver {
             !checkpointer.interval.is_zero()
                 && Duration::from_micros(2 * ledger.elapsed_micros) >= checkpointer.interval
         };
-        let is_due = matches!(self.search.step, Step::Level(_))
+        let is_due = matches!(self.search.step, RoundStep::Level(_))
             && self.checkpointer.as_ref().is_some_and(is_due);
         let start = Instant::now();
         let deadline = start + IDLE_WRITE_TIME;
@@ -283,13 +283,13 @@ impl Driver {
         }
         self.round += 1;
         // Until an inventory has succeeded, the members may hold different ledgers.
-        if matches!(self.search.step, Step::Inventory) {
+        if matches!(self.search.step, RoundStep::Inventory) {
             return Ok(Advance::Continue(update));
         }
-        let is_finished = matches!(self.search.step, Step::Finished(_));
+        let is_finished = matches!(self.search.step, RoundStep::Finished(_));
         (update.levels).extend(self.logged.extend(&self.search.ledger, is_finished)?.levels);
         Ok(match &self.search.step {
-            Step::Finished(summary) => Advance::Finished(summary.clone()),
+            RoundStep::Finished(summary) => Advance::Finished(summary.clone()),
             _ => Advance::Continue(update),
         })
     }
@@ -297,10 +297,10 @@ impl Driver {
     fn advance_search(&mut self, report: Report) -> Result<(), EngineError> {
         let level_count = match (&self.search.step, &report.result) {
             _ if report.interruption.is_some() => None,
-            (Step::Level(step), StepResult::Level(closed)) => {
+            (RoundStep::Level(step), StepResult::Level(closed)) => {
                 Some(step.level + closed.levels.len() as u32)
             }
-            (Step::Install, _) => Some(u32::MAX),
+            (RoundStep::Install, _) => Some(u32::MAX),
             _ => None,
         };
         let compiled = self.compiled.select_problem(&self.search.ledger.strategy)?;
@@ -314,7 +314,8 @@ impl Driver {
             self.has_unsaved_levels = true;
         }
         // The last levels are saved during liveness, which can take longer than the exploration.
-        let is_consistent = level_count.is_some() || matches!(self.search.step, Step::Liveness(_));
+        let is_consistent =
+            level_count.is_some() || matches!(self.search.step, RoundStep::Liveness(_));
         let is_shared = level_count.is_some() && self.search.map.get_sole_owner().is_none();
         let shared_time = is_shared.then(|| Duration::from_micros(ledger.elapsed_micros));
         let is_due = (self.checkpointer.as_ref()).is_some_and(|it| it.is_due(shared_time));
@@ -364,7 +365,7 @@ impl Driver {
         *self.compiled.round_orbit_count.lock() = 0;
         self.compiled.audited_count.store(0, Relaxed);
         let has_tail = self.compiled.problem.order == SearchOrder::Levels
-            && !matches!(self.search.step, Step::Inventory);
+            && !matches!(self.search.step, RoundStep::Inventory);
         let ledger_tail = has_tail.then(|| self.logged.get_tail(ledger)).flatten();
         *self.progress.lock() = Progress {
             ledger_tail,

@@ -10,7 +10,7 @@ use crate::allocator::measure_anonymous_bytes;
 use crate::driver::Driver;
 use crate::error::describe_error;
 use crate::search::report::Report;
-use crate::search::step::Step;
+use crate::search::step::RoundStep;
 use crate::space::CompiledProblem;
 use crate::store::Storage;
 use crate::store::batch_store::BatchStore;
@@ -177,7 +177,7 @@ impl Participant for Engine {
     fn run_round(&self, outbox: &dyn Outbox) -> Result<(), EngineError> {
         let driver = &mut *self.driver.lock();
         let batches = match driver.search.step {
-            Step::Plan { .. } => Vec::new(),
+            RoundStep::Plan { .. } => Vec::new(),
             _ => self.batches.take_batches_before(driver.round),
         };
         let result = driver.run_round(outbox, &batches);
@@ -230,7 +230,7 @@ impl Participant for Engine {
         let driver = &mut *self.driver.lock();
         let advance = self.check_resources(driver.advance_round(decode_report(merged_report)?))?;
         self.chunks.open_round(driver.round);
-        let is_stealing = matches!(driver.search.step, Step::Level(step) if step.is_stealing);
+        let is_stealing = matches!(driver.search.step, RoundStep::Level(step) if step.is_stealing);
         self.is_stealing.store(is_stealing, Relaxed);
         self.check_resources(self.batches.spill_if_over_budget().map(|()| advance))
     }

@@ -22,7 +22,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// dropped if the connection fails.
 pub type ReplySender = oneshot::Sender<Option<Reply>>;
 
-pub struct Batch {
+pub struct CallBatch {
     pub message: Arc<Message>,
     pub calls: Vec<(Target, ReplySender)>,
     pub timeout: Duration,
@@ -42,7 +42,7 @@ struct LinkState {
 #[derive(Clone)]
 struct Link {
     /// Each with the `may_relay` of its frame.
-    batches: mpsc::UnboundedSender<(Batch, bool)>,
+    batches: mpsc::UnboundedSender<(CallBatch, bool)>,
     state: Arc<Mutex<LinkState>>,
 }
 
@@ -93,7 +93,7 @@ impl Links {
         call_timeout: Duration,
     ) -> Option<Reply> {
         let (sender, receiver) = oneshot::channel();
-        let batch = Batch {
+        let batch = CallBatch {
             message: message.clone(),
             calls: vec![(target, sender)],
             timeout: call_timeout,
@@ -104,11 +104,11 @@ impl Links {
             .ok()?
     }
 
-    pub fn send_batch(&self, relay: NodeId, batch: Batch) {
+    pub fn send_batch(&self, relay: NodeId, batch: CallBatch) {
         self.queue_batch(relay, batch, true);
     }
 
-    fn queue_batch(&self, node: NodeId, batch: Batch, may_relay: bool) {
+    fn queue_batch(&self, node: NodeId, batch: CallBatch, may_relay: bool) {
         let Some(address) = self.addresses.get(&node) else {
             return;
         };
@@ -146,7 +146,7 @@ impl Links {
 async fn run_link(
     network: &dyn Connector,
     address: &str,
-    batches: mpsc::UnboundedReceiver<(Batch, bool)>,
+    batches: mpsc::UnboundedReceiver<(CallBatch, bool)>,
     state: &Mutex<LinkState>,
 ) -> io::Result<()> {
     let stream = timeout(CONNECT_TIMEOUT, network.connect_to_log(address)).await??;
@@ -160,7 +160,7 @@ async fn run_link(
 
 async fn send_calls(
     mut writer: FrameWriter,
-    mut batches: mpsc::UnboundedReceiver<(Batch, bool)>,
+    mut batches: mpsc::UnboundedReceiver<(CallBatch, bool)>,
     state: &Mutex<LinkState>,
 ) -> io::Result<()> {
     let mut call_ids = 0..;

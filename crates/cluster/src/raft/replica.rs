@@ -22,7 +22,7 @@ use super::log_store::LogStore;
 use super::membership::Membership;
 use super::messages::{FollowerReport, Formation, Message, PollResponse, Reply, Request};
 use super::quorum::RECOVERY_GRACE;
-use super::router::Router;
+use super::router::RelayRouter;
 use super::state_machine::{Raft, StateMachine};
 use super::term::{LogId, Term, Vote};
 use super::timing::Timing;
@@ -109,7 +109,7 @@ impl Replica {
         let addresses = config
             .iter_nodes()
             .map(|(id, node)| (id, node.address.clone()));
-        let router = Router::start(Links::new(network, addresses.collect()), member_count);
+        let router = RelayRouter::start(Links::new(network, addresses.collect()), member_count);
         let transport = Arc::new(Transport::new(router, disk.clone(), timing.clone()));
         let membership = Membership(config.iter_nodes().map(|(id, _)| id).collect());
         let state_machine = StateMachine::load(disk.clone(), membership)?;

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::link::{Batch, Links, ReplySender, wait_for_reply};
+use super::link::{CallBatch, Links, ReplySender, wait_for_reply};
 use super::messages::{Message, Reply, Request, Target};
 use crate::NodeId;
 
@@ -54,14 +54,14 @@ fn is_penalized(times: &HashMap<NodeId, Instant>, node: NodeId) -> bool {
     (times.get(&node)).is_some_and(|time| time.elapsed() < PENALTY_TIME)
 }
 
-pub struct Router {
+pub struct RelayRouter {
     pub links: Arc<Links>,
     uses_relays: bool,
     routes: Arc<Mutex<Routes>>,
     calls: mpsc::UnboundedSender<Call>,
 }
 
-impl Router {
+impl RelayRouter {
     pub fn start(links: Links, member_count: usize) -> Self {
         let (links, routes) = (Arc::new(links), Arc::<Mutex<Routes>>::default());
         let (calls, receiver) = mpsc::unbounded_channel();
@@ -206,7 +206,7 @@ async fn send_batches(
         }
         for calls in partition_calls(calls.drain(..)) {
             let relay = routes.lock().select_relay(&calls);
-            let mut batch = Batch {
+            let mut batch = CallBatch {
                 message: calls[0].message.clone(),
                 calls: Vec::new(),
                 timeout: calls[0].timeout,

@@ -19,7 +19,7 @@ use super::disk::Disk;
 use super::history::LogSummary;
 use super::messages::{FollowerReport, Message, Reply, Request, Target};
 use super::recovery::Recovery;
-use super::router::Router;
+use super::router::RelayRouter;
 use super::state_machine::{Raft, read_snapshot};
 use super::term::Vote;
 use super::timing::Timing;
@@ -37,7 +37,7 @@ const APPEND_TIMEOUT_FACTOR: u32 = 8;
 pub struct Transport {
     /// The instance that uses this transport.
     pub raft: OnceLock<Raft>,
-    pub router: Router,
+    pub router: RelayRouter,
     pub gate: Gate,
     pub issuer: Issuer,
     /// The recovery of this node's last candidacy, if that was one.
@@ -55,7 +55,7 @@ pub struct Transport {
 }
 
 impl Transport {
-    pub fn new(router: Router, disk: Disk, timing: Arc<Timing>) -> Self {
+    pub fn new(router: RelayRouter, disk: Disk, timing: Arc<Timing>) -> Self {
         Self {
             raft: OnceLock::new(),
             router,

@@ -12,7 +12,7 @@ use fleetcheck_sets::{Plan, PlanRequest, Planner, PlannerOptions, Purpose};
 use self::task::BackgroundTask;
 use crate::search::Search;
 use crate::search::planning::{PlanReport, Proposal, decode_plan};
-use crate::search::step::Step;
+use crate::search::step::RoundStep;
 use crate::space::CompiledProblem;
 use crate::store::memory::MemoryBudget;
 use crate::{EngineError, Resources, Strategy};
@@ -78,7 +78,7 @@ impl MemberPlanner {
     pub fn update_screening(&mut self, search: &Search, member: u32) -> Result<(), EngineError> {
         // Until an inventory has succeeded, the members may disagree on who screens.
         if search.planning.get_screening_member(&search.ledger) != Some(member)
-            || matches!(search.step, Step::Inventory)
+            || matches!(search.step, RoundStep::Inventory)
         {
             self.cancel_screening();
         } else if self.screening.is_none() && self.prepare_sets(search)? {

@@ -7,7 +7,7 @@ use super::counterexample::build_counterexample;
 use super::findings::{Candidate, Findings};
 use super::ledger::Ledger;
 use super::report::AuditReport;
-use super::step::Step;
+use super::step::RoundStep;
 use crate::space::CompiledProblem;
 use crate::{CountChecksum, Counterexample, EngineError, SearchOrder, Summary, ViolationKind};
 
@@ -20,7 +20,7 @@ pub struct Conclusion {
 
 /// What follows a round of the conclusion.
 pub enum Continuation {
-    Step(Step),
+    Step(RoundStep),
     /// There is a violation, but only a search in level order can give its schedule.
     NeedsLevels,
     Finished(Option<Counterexample>),
@@ -81,7 +81,10 @@ impl Conclusion {
         };
         path.push(target.clone());
         if let Some(level) = level.checked_sub(1) {
-            return Ok(Continuation::Step(Step::FindPredecessor { level, target }));
+            return Ok(Continuation::Step(RoundStep::FindPredecessor {
+                level,
+                target,
+            }));
         }
         path.reverse();
         let counterexample = build_counterexample(compiled, path, *kind)?;
@@ -159,7 +162,7 @@ pub fn continue_liveness(
     compiled: &CompiledProblem,
 ) -> Result<Continuation, EngineError> {
     if !check.is_finished(progress, &compiled.liveness) {
-        return Ok(Continuation::Step(Step::Liveness(check)));
+        return Ok(Continuation::Step(RoundStep::Liveness(check)));
     }
     let counterexample = progress
         .violation

@@ -3,7 +3,7 @@
 use super::Search;
 use super::cost::describe_execution;
 use super::forecast::estimate_remaining_entries;
-use super::step::Step;
+use super::step::RoundStep;
 use crate::space::CompiledProblem;
 use crate::{Coverage, Progress, SearchOrder};
 
@@ -11,7 +11,7 @@ use crate::{Coverage, Progress, SearchOrder};
 fn is_safety_complete(search: &Search) -> bool {
     let has_audit = matches!(
         search.step,
-        Step::Liveness(_) | Step::FindPredecessor { .. }
+        RoundStep::Liveness(_) | RoundStep::FindPredecessor { .. }
     );
     has_audit && search.ledger.violation.is_none()
 }
@@ -23,8 +23,8 @@ fn has_statistics(search: &Search) -> bool {
 
 fn has_counterexample(search: &Search) -> bool {
     let is_concluding = match &search.step {
-        Step::Finished(summary) => summary.counterexample.is_some(),
-        step => matches!(step, Step::FindPredecessor { .. }),
+        RoundStep::Finished(summary) => summary.counterexample.is_some(),
+        step => matches!(step, RoundStep::FindPredecessor { .. }),
     };
     search.planning.has_seen_violation || is_concluding || search.ledger.violation.is_some()
 }
@@ -42,13 +42,14 @@ pub fn describe_progress(search: &Search, compiled: &CompiledProblem) -> Progres
     Progress {
         phase: search.step.get_phase().into(),
         is_replaying: match search.step {
-            Step::Level(step) | Step::Rank { next: step, .. } => step.is_replay,
-            Step::Inventory | Step::Seed => true,
+            RoundStep::Level(step) | RoundStep::Rank { next: step, .. } => step.is_replay,
+            RoundStep::Inventory | RoundStep::Seed => true,
             _ => false,
         },
         is_safety_complete,
-        audited_percentage: (matches!(search.step, Step::Audit) && ledger.strategy.plan.is_none())
-            .then_some(0),
+        audited_percentage: (matches!(search.step, RoundStep::Audit)
+            && ledger.strategy.plan.is_none())
+        .then_some(0),
         has_counterexample: has_counterexample(search),
         has_symmetry: compiled.problem.symmetry.is_some(),
         execution: Some(describe_execution(search, compiled).into()),

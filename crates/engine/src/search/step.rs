@@ -8,7 +8,7 @@ use crate::Summary;
 
 /// What the members do in a round.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub enum Step {
+pub enum RoundStep {
     /// Report the surviving shards and ledgers.
     #[default]
     Inventory,
@@ -70,7 +70,7 @@ pub struct LevelStep {
     pub numbering: Numbering,
 }
 
-impl Step {
+impl RoundStep {
     /// Whether the round closes the next level without expanding it, so that a move of shards can take
     /// that level along and repeats nothing.
     pub fn closes_next_level(&self) -> bool {

@@ -24,7 +24,7 @@ use crate::search::load::{Effort, Load};
 use crate::search::placement::Capacity;
 use crate::search::report::{InventoryReport, MemberInventory, Report, StepResult};
 use crate::search::shard_map::OwnershipKey;
-use crate::search::step::{LevelStep, Step};
+use crate::search::step::{LevelStep, RoundStep};
 use crate::space::StateSpace;
 use crate::store::Storage;
 use crate::store::checkpoint::SavedShard;
@@ -162,11 +162,11 @@ impl<S: StateSpace> ShardExecutor<S> {
     fn dispatch_step(&mut self, input: RoundInput) -> RoundResult<StepResult> {
         let (step, start) = (&input.search.step, Instant::now());
         (self.shards.space).adopt_distribution(&input.search.ledger.key.bits, &input.search.wire);
-        if let Step::Liveness(check) = step {
+        if let RoundStep::Liveness(check) = step {
             return self.run_liveness_round(input, &check.operations);
         }
         self.discard_liveness_graph();
-        if matches!(step, Step::Inventory) {
+        if matches!(step, RoundStep::Inventory) {
             return self.take_inventory(input).map(StepResult::Inventory);
         }
         self.prepare_shards(input)?;
@@ -176,11 +176,11 @@ impl<S: StateSpace> ShardExecutor<S> {
             })?;
         }
         let level = match step {
-            Step::Seed if input.search.map.shards[0].owner != input.member => {
+            RoundStep::Seed if input.search.map.shards[0].owner != input.member => {
                 return Ok(StepResult::None);
             }
-            Step::Seed => Some(0),
-            Step::Level(step) => Some(step.level + 1),
+            RoundStep::Seed => Some(0),
+            RoundStep::Level(step) => Some(step.level + 1),
             _ => None,
         };
         let (effort, mut numbers) = (self.effort, std::mem::take(&mut self.numbers));
@@ -188,7 +188,7 @@ impl<S: StateSpace> ShardExecutor<S> {
             run_step(round, input, effort, &mut numbers)
         })?;
         self.numbers = numbers;
-        if let (Step::Level(step), StepResult::Level(report)) = (step, &mut result) {
+        if let (RoundStep::Level(step), StepResult::Level(report)) = (step, &mut result) {
             self.measure_load(input, *step, start, report);
         }
         self.shards.clear_retired_shards();
@@ -323,7 +323,7 @@ impl<S: StateSpace> ShardExecutor<S> {
         } else if search.step.consumes_traffic() || search.in_flight.count == 0 {
             return Ok(());
         }
-        if !matches!(search.step, Step::Transfer) {
+        if !matches!(search.step, RoundStep::Transfer) {
             self.shards.clear_retired_shards();
         }
         self.open_round(Some(input), None, |round| {
@@ -359,7 +359,7 @@ impl<S: StateSpace> Executor for ShardExecutor<S> {
             self.create_report(result)?,
             std::mem::take(&mut self.early_report),
         );
-        if !matches!(input.search.step, Step::Inventory) {
+        if !matches!(input.search.step, RoundStep::Inventory) {
             report.merge(early_report)?;
         }
         Ok(report)
@@ -379,7 +379,7 @@ impl<S: StateSpace> Executor for ShardExecutor<S> {
     }
 
     fn run_chunk(&mut self, input: RoundInput, chunk: &[u8]) -> Result<Report, EngineError> {
-        let Step::Level(step) = input.search.step else {
+        let RoundStep::Level(step) = input.search.step else {
             let message = "a chunk was stolen outside a level";
             return Err(EngineError::Internal(message.into()));
         };

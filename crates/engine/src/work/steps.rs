@@ -8,7 +8,7 @@ use crate::error::{Interruption, RoundResult};
 use crate::search::load::Effort;
 use crate::search::numbering::RankPhase;
 use crate::search::report::{ShardMeasurements, StepResult};
-use crate::search::step::Step;
+use crate::search::step::RoundStep;
 use crate::space::StateSpace;
 
 pub fn run_step<S: StateSpace>(
@@ -22,11 +22,11 @@ pub fn run_step<S: StateSpace>(
         level::close_shards(round, input.search.ledger.get_level_count())?;
     }
     Ok(match &input.search.step {
-        Step::Seed => StepResult::Seed(round.send_start_states()?),
-        Step::Level(step) if input.search.ledger.width == 0 && !step.is_replay => {
+        RoundStep::Seed => StepResult::Seed(round.send_start_states()?),
+        RoundStep::Level(step) if input.search.ledger.width == 0 && !step.is_replay => {
             StepResult::Level(level::explore_narrow_levels(round, *step)?)
         }
-        Step::Level(step) => {
+        RoundStep::Level(step) => {
             let search = input.search;
             if let Some(time) =
                 (search.planning).get_shallow_search_time(&search.ledger, step.level)
@@ -48,13 +48,13 @@ pub fn run_step<S: StateSpace>(
                 input.chunks,
             )?)
         }
-        Step::Rank { next, phase } => {
+        RoundStep::Rank { next, phase } => {
             if matches!(phase, RankPhase::Sample) {
                 level::close_shards(round, next.level)?;
             }
             StepResult::Rank(numbers.run_phase(round, input, *next, phase)?)
         }
-        Step::Sample { .. } => {
+        RoundStep::Sample { .. } => {
             let proposer = input.search.select_proposer(&space.get_compiled().problem);
             if proposer != input.member {
                 let sample = level_sample::sample_level(round, &input.search.ledger)?;
@@ -66,8 +66,8 @@ pub fn run_step<S: StateSpace>(
                 efforts: vec![(input.member, effort)],
             })
         }
-        Step::Distribute { proposer, .. } if *proposer != input.member => StepResult::None,
-        Step::Distribute { width, .. } => {
+        RoundStep::Distribute { proposer, .. } if *proposer != input.member => StepResult::None,
+        RoundStep::Distribute { width, .. } => {
             let mut samples = round.receive_opaque_batches(input.batches)?;
             samples.push(level_sample::sample_level(round, &input.search.ledger)?);
             samples.sort_unstable();
@@ -75,7 +75,7 @@ pub fn run_step<S: StateSpace>(
             let member_count = input.search.count_owners(*width);
             StepResult::Distribution(space.propose_distribution(context, &samples, member_count)?)
         }
-        Step::MeasureShards(measurement) => StepResult::Measurements(ShardMeasurements {
+        RoundStep::MeasureShards(measurement) => StepResult::Measurements(ShardMeasurements {
             pieces: round.visit_shards(|state, shard| {
                 transfer::split_shard_into_pieces(
                     &mut state.context,
@@ -86,23 +86,24 @@ pub fn run_step<S: StateSpace>(
             })?,
             efforts: vec![(input.member, effort)],
         }),
-        Step::Transfer => {
+        RoundStep::Transfer => {
             transfer::redistribute_shards(round)?;
             StepResult::None
         }
-        Step::Install => {
+        RoundStep::Install => {
             round.visit_shards(transfer::install_shard)?;
             StepResult::None
         }
-        Step::Audit => StepResult::Audit(audit::audit_shards(
+        RoundStep::Audit => StepResult::Audit(audit::audit_shards(
             round,
             input.search.ledger.violation.is_some(),
         )?),
-        Step::FindPredecessor { level, target } => {
+        RoundStep::FindPredecessor { level, target } => {
             StepResult::Predecessor(round.find_predecessor(*level, target)?)
         }
-        Step::Inventory | Step::Plan { .. } | Step::Liveness(_) | Step::Finished(_) => {
-            StepResult::None
-        }
+        RoundStep::Inventory
+        | RoundStep::Plan { .. }
+        | RoundStep::Liveness(_)
+        | RoundStep::Finished(_) => StepResult::None,
     })
 }

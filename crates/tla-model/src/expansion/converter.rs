@@ -8,7 +8,7 @@ use fleetcheck_model::{
 use crate::digest::{Digest, EscapeExponents};
 use crate::layout::{Escape, EscapeWriter, Halt, RowLayout, ValueCodec};
 use crate::symmetry::Canonicalizer;
-use crate::tables::Batch;
+use crate::tables::RowBatch;
 
 /// Under a symmetry, a row is the state that the search reached, and not its canonical form.
 #[derive(Clone)]
@@ -97,7 +97,7 @@ impl Converter {
             canonicalizer.find_cosets(
                 layout,
                 codec,
-                Batch {
+                RowBatch {
                     words: rows,
                     stride,
                 },
@@ -163,7 +163,7 @@ impl Converter {
         canonicalizer.find_cosets(
             layout,
             codec,
-            Batch {
+            RowBatch {
                 words: &words,
                 stride,
             },

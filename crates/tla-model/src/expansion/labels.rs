@@ -9,7 +9,7 @@ use super::mixed_kinds::KindChecker;
 use crate::fault::Fallible;
 use crate::layout::Halt;
 use crate::memo::UpdateCache;
-use crate::tables::{Batch, TableContext, TaskKind, TaskTables};
+use crate::tables::{RowBatch, TableContext, TaskKind, TaskTables};
 use crate::tasks::{TaskRunner, Tasks};
 
 /// Ends a list of generated steps.
@@ -68,7 +68,11 @@ impl StepLabeler {
             + 12 * self.transitions.capacity()
     }
 
-    fn generate_steps(&mut self, context: &mut TableContext, sources: Batch) -> Result<(), Halt> {
+    fn generate_steps(
+        &mut self,
+        context: &mut TableContext,
+        sources: RowBatch,
+    ) -> Result<(), Halt> {
         self.transitions.clear();
         self.has_failed.clear();
         self.has_failed.resize(sources.count_rows(), false);
@@ -106,7 +110,7 @@ impl StepLabeler {
     pub fn label_steps(
         &mut self,
         context: &mut TableContext,
-        (sources, successors): (Batch, Batch),
+        (sources, successors): (RowBatch, RowBatch),
         transitions: &[Transition],
         kind_checker: &mut KindChecker,
         labels: &mut [u64],
@@ -124,7 +128,7 @@ impl StepLabeler {
         );
         let (are_all_generated, stride) = (!self.is_generated.contains(&false), sources.stride);
         let (generated, mut failures) = (
-            Batch {
+            RowBatch {
                 words: &self.rows,
                 stride,
             },

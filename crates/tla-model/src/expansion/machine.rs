@@ -10,7 +10,7 @@ use crate::digest::Digest;
 use crate::fault::{Fallible, Fault};
 use crate::layout::{Halt, ValueCodec};
 use crate::symmetry::Canonicalizer;
-use crate::tables::{Batch, Effects, Firings, RowOrigin, TableContext, TaskKind, TaskTables};
+use crate::tables::{Effects, Firings, RowBatch, RowOrigin, TableContext, TaskKind, TaskTables};
 use crate::tasks::TaskRunner;
 use crate::value::Value;
 
@@ -62,7 +62,7 @@ macro_rules! borrow_context {
                 layout: &$machine.converter.layout,
                 effects: &mut $machine.tables.effects,
             },
-            Batch {
+            RowBatch {
                 words: &$machine.rows,
                 stride: $machine.converter.layout.word_count,
             },
@@ -254,7 +254,7 @@ impl Machine {
             let (context, sources) = borrow_context!(machine);
             let batches = (
                 sources,
-                Batch {
+                RowBatch {
                     words: &rows,
                     ..sources
                 },

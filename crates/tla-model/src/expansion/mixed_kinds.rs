@@ -13,7 +13,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use super::successor_list::Successors;
 use crate::fault::grow_stack;
 use crate::layout::ValueCodec;
-use crate::tables::{Batch, TableContext};
+use crate::tables::{RowBatch, TableContext};
 use crate::value::{Kind, Store, Value};
 
 /// The items of a function with more keys than this share one path.
@@ -106,7 +106,7 @@ impl KindChecker {
     pub fn check_steps(
         &mut self,
         context: &mut TableContext,
-        sources: Batch,
+        sources: RowBatch,
         successors: [&Successors; 2],
         expansion: &mut Expansion,
     ) {

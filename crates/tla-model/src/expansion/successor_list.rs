@@ -5,7 +5,7 @@ use fleetcheck_model::{Expansion, FailureId, Transition};
 
 use crate::buffer::reserve_buffer;
 use crate::fault::{Fallible, Fault};
-use crate::tables::Batch;
+use crate::tables::RowBatch;
 
 /// Rows, each with the transition that leads to it. The buffers never shrink.
 #[derive(Clone, Default)]
@@ -26,8 +26,8 @@ impl Successors {
         )
     }
 
-    pub fn get_batch(&self, start: usize) -> Batch<'_> {
-        Batch {
+    pub fn get_batch(&self, start: usize) -> RowBatch<'_> {
+        RowBatch {
             words: &self.rows[start * self.stride..self.count * self.stride],
             stride: self.stride,
         }
@@ -140,7 +140,7 @@ impl Successors {
     pub fn compare_with_sources(
         &mut self,
         start: usize,
-        sources: Batch,
+        sources: RowBatch,
         omits_repeats: bool,
         changed_bits: &mut [u64],
         omitted_counts: &mut [u32],
@@ -164,7 +164,7 @@ impl Successors {
 fn compare_rows<const STRIDE: usize>(
     transitions: &mut [Transition],
     rows: &mut [u64],
-    sources: Batch,
+    sources: RowBatch,
     changed_bits: &mut [u64],
     omitted_counts: Option<&mut [u32]>,
 ) -> usize {

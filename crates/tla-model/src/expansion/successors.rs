@@ -6,7 +6,7 @@ use super::successor_list::Successors;
 use crate::fault::{Fallible, Fault};
 use crate::layout::Halt;
 use crate::memo::UpdateCache;
-use crate::tables::{Batch, Firing, RowOrigin, TableContext, TaskKind, TaskTables};
+use crate::tables::{Firing, RowBatch, RowOrigin, TableContext, TaskKind, TaskTables};
 use crate::tasks::Tasks;
 
 #[derive(Clone)]
@@ -79,13 +79,13 @@ impl SuccessorBuilder {
     }
 
     /// Returns whether all invariants hold in all of `sources`.
-    pub fn check_invariants(&mut self, context: &mut TableContext, sources: Batch) -> bool {
+    pub fn check_invariants(&mut self, context: &mut TableContext, sources: RowBatch) -> bool {
         self.has_tested_invariants = true;
         (self.invariants).test_predicates(context, sources, RowOrigin::Sources, &mut self.results)
     }
 
     /// Lets the successors of `sources` skip the conjuncts of the constraints that they do not affect.
-    pub fn test_constraints(&mut self, context: &mut TableContext, sources: Batch) {
+    pub fn test_constraints(&mut self, context: &mut TableContext, sources: RowBatch) {
         self.has_tested_constraints = true;
         if !self.constraints.is_empty() {
             (self.constraints).test_predicates(
@@ -116,7 +116,7 @@ impl SuccessorBuilder {
     pub fn add_successors(
         &mut self,
         context: &mut TableContext,
-        sources: Batch,
+        sources: RowBatch,
         firings: &[Firing],
         expansion: &mut Expansion,
     ) -> Result<(), Halt> {
@@ -163,7 +163,7 @@ impl SuccessorBuilder {
             for (transition, row) in kept.transitions[start..].iter().zip(rows) {
                 (self.pairs).extend(sources.get_row(transition.source).iter().chain(row));
             }
-            let pairs = Batch {
+            let pairs = RowBatch {
                 words: &self.pairs,
                 stride: 2 * sources.stride,
             };
@@ -213,7 +213,7 @@ impl SuccessorBuilder {
     }
 
     /// Puts `kept` in the order of a sequential search, in which the first of equal successors stays.
-    pub fn sort_successors(&mut self, sources: Batch) {
+    pub fn sort_successors(&mut self, sources: RowBatch) {
         (self.kept).sort_by_source(
             sources.count_rows(),
             &mut self.excluded,
@@ -236,7 +236,7 @@ impl SuccessorBuilder {
         }
         let (kept, mut firings) = (&mut self.kept, Vec::new());
         kept.get_batch(0).words.clone_into(&mut self.pairs);
-        let batch = Batch {
+        let batch = RowBatch {
             words: &self.pairs,
             stride: kept.stride,
         };

@@ -1,7 +1,7 @@
 //! Extends a decision tree while the evaluator runs.
 
 use super::nodes::{EMPTY, FIRST_FAULT, UNKNOWN};
-use super::{Forest, Inputs, Query, Step, StepBuilder, Stop};
+use super::{EncodedStep, Forest, Inputs, Query, StepBuilder, Stop};
 use crate::fault::{Fallible, Fault};
 
 /// Marks the index of a step that is in no tree.
@@ -76,7 +76,7 @@ impl Recorder {
 
     /// Returns a step that a traversal or an evaluation has reached.
     #[inline]
-    pub fn get_step(&self, index: u32) -> Step<'_> {
+    pub fn get_step(&self, index: u32) -> EncodedStep<'_> {
         let forest = if index & SCRATCH_FLAG == 0 {
             &self.forest
         } else {

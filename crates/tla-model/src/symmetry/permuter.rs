@@ -11,7 +11,7 @@ use fleetcheck_flat::{prefetch_element, specialize_constant};
 use super::maps::PermutationMaps;
 use crate::buffer::reserve_buffer;
 use crate::layout::{Halt, RowLayout, ValueCodec};
-use crate::tables::{Batch, Lookups, MaskedTable};
+use crate::tables::{Lookups, MaskedTable, RowBatch};
 use crate::value::functions::permute_value;
 
 /// A chunk begins with at most this many bits of a state.
@@ -155,7 +155,7 @@ impl Permuter {
         rows.clone_into(&mut self.sources);
         self.lookups.begin_batch();
         let mut index = 0;
-        let used_bits = Batch {
+        let used_bits = RowBatch {
             words: rows,
             stride,
         }
@@ -201,7 +201,7 @@ impl Permuter {
         count: usize,
     ) -> Result<(), Halt> {
         let chunk = &self.chunks[index];
-        let sources = Batch {
+        let sources = RowBatch {
             words: &self.sources,
             stride: layout.word_count,
         };

@@ -5,11 +5,11 @@ use fleetcheck_model::Transition;
 use rustc_hash::FxHashMap;
 
 use super::items::Item;
-use super::{Batch, Firing, TableContext};
+use super::{Firing, RowBatch, TableContext};
 use crate::buffer::reserve_buffer;
 use crate::fault::Fault;
 use crate::layout::{Halt, RowLayout};
-use crate::memo::{Step, UpdateCache};
+use crate::memo::{EncodedStep, UpdateCache};
 
 /// Marks an effect that lasts only until the next batch.
 const TEMPORARY_FLAG: u32 = 1 << 30;
@@ -54,7 +54,7 @@ impl Effects {
         &mut self,
         layout: &RowLayout,
         task: u32,
-        step: Step,
+        step: EncodedStep,
     ) -> Result<Item, Halt> {
         let pairs = &mut self.pairs[0];
         let start = append_effect(layout, task, step, pairs)?;
@@ -70,7 +70,7 @@ impl Effects {
         &mut self,
         layout: &RowLayout,
         task: u32,
-        step: Step,
+        step: EncodedStep,
     ) -> Result<Item, Halt> {
         Ok(Item(
             append_effect(layout, task, step, &mut self.pairs[1])? | TEMPORARY_FLAG,
@@ -96,7 +96,7 @@ impl Effects {
     fn patch_rows<const STRIDE: usize>(
         &self,
         firings: &[Firing],
-        sources: Batch,
+        sources: RowBatch,
         transitions: &mut [Transition],
         rows: &mut [u64],
         indexes: &mut [u32],
@@ -139,7 +139,7 @@ impl TableContext<'_> {
     pub fn apply_firings(
         &mut self,
         firings: &[Firing],
-        sources: Batch,
+        sources: RowBatch,
         cache: &mut UpdateCache,
         transitions: &mut [Transition],
         rows: &mut [u64],
@@ -215,7 +215,7 @@ fn append_identity<'a>(
 fn append_effect(
     layout: &RowLayout,
     task: u32,
-    step: Step,
+    step: EncodedStep,
     pairs: &mut Vec<[u64; 2]>,
 ) -> Result<u32, Halt> {
     let start = pairs.len();

@@ -36,12 +36,12 @@ const MIN_RUN_LENGTH: usize = 48;
 
 /// Concatenated rows, or pairs of rows.
 #[derive(Clone, Copy)]
-pub struct Batch<'a> {
+pub struct RowBatch<'a> {
     pub words: &'a [u64],
     pub stride: usize,
 }
 
-impl<'a> Batch<'a> {
+impl<'a> RowBatch<'a> {
     #[inline]
     pub fn count_rows(self) -> usize {
         self.words.len() / self.stride
@@ -96,7 +96,7 @@ impl TableContext<'_> {
     fn run_tasks(
         &mut self,
         tasks: impl Iterator<Item = u32> + Clone,
-        batch: Batch,
+        batch: RowBatch,
         rows: impl Iterator<Item = u32>,
         firings: &mut Firings,
     ) -> Result<(), Halt> {
@@ -193,7 +193,7 @@ impl TaskTables {
     }
 
     /// Counts the rows of `batch`. Returns whether it belongs to the warm-up, which uses no tables.
-    fn count_warmup_rows(&self, context: &TableContext, batch: Batch) -> bool {
+    fn count_warmup_rows(&self, context: &TableContext, batch: RowBatch) -> bool {
         (context.runner).count_warmup_rows(self.groups.tasks.start, batch.count_rows())
     }
 
@@ -202,7 +202,7 @@ impl TaskTables {
     pub fn visit_firings(
         &mut self,
         context: &mut TableContext,
-        batch: Batch,
+        batch: RowBatch,
         mut consume: impl FnMut(&mut TableContext, &[Firing]) -> Result<(), Halt>,
     ) -> Result<(), Halt> {
         let rows = 0..batch.count_rows() as u32;
@@ -248,7 +248,7 @@ impl TaskTables {
     pub fn test_predicates(
         &mut self,
         context: &mut TableContext,
-        batch: Batch,
+        batch: RowBatch,
         origin: RowOrigin,
         results: &mut Vec<Fallible<bool>>,
     ) -> bool {
@@ -316,7 +316,7 @@ impl TaskTables {
         &mut self,
         id: GroupId,
         context: &mut TableContext,
-        batch: Batch,
+        batch: RowBatch,
     ) -> Result<bool, Halt> {
         let (start, groups) = (self.reached.get_slice().len(), &mut self.groups);
         let row_count = batch.count_rows();
@@ -351,7 +351,7 @@ impl TaskTables {
         &mut self,
         start: usize,
         context: &mut TableContext,
-        batch: Batch,
+        batch: RowBatch,
     ) -> Result<bool, Halt> {
         let (reached, groups) = (&mut self.reached, &mut self.groups);
         let guesses =

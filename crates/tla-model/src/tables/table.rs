@@ -3,7 +3,7 @@
 use fleetcheck_flat::{prefetch_element, run_vectorized, specialize_constant};
 use smallvec::SmallVec;
 
-use super::Batch;
+use super::RowBatch;
 use crate::buffer::reserve_buffer;
 
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -118,7 +118,7 @@ impl Lookups {
 
     /// Overwrites the start of `keys` with the folded key of each row.
     #[inline(always)]
-    fn fold_keys(&mut self, parts: &[Part], batch: Batch, row_count: usize) {
+    fn fold_keys(&mut self, parts: &[Part], batch: RowBatch, row_count: usize) {
         let columns = reserve_buffer(&mut self.columns, batch.words.len());
         if !std::mem::replace(&mut self.has_columns, true) {
             transpose_rows(batch, row_count, columns);
@@ -135,7 +135,7 @@ impl Lookups {
 }
 
 #[inline(never)]
-fn transpose_rows(batch: Batch, row_count: usize, columns: &mut [u64]) {
+fn transpose_rows(batch: RowBatch, row_count: usize, columns: &mut [u64]) {
     for (word, column) in columns.chunks_exact_mut(row_count).enumerate() {
         assert!(word < batch.stride);
         (column.iter_mut().zip(batch.iterate_rows())).for_each(|(value, row)| *value = row[word]);
@@ -251,7 +251,7 @@ impl MaskedTable {
     }
 
     /// Overwrites the start of `lookups.values` with the result of `guess_value` in each row of `batch`.
-    pub fn guess_values(&self, batch: Batch, row_count: usize, lookups: &mut Lookups) {
+    pub fn guess_values(&self, batch: RowBatch, row_count: usize, lookups: &mut Lookups) {
         if self.key_length != 1 || row_count < MIN_COLUMN_LENGTH {
             return self.search_rows(batch.iterate_rows().map(|row| (0, row)), lookups);
         }
@@ -267,7 +267,7 @@ impl MaskedTable {
     /// Like `guess_values`, for the ascending `rows` with one of `tags` each.
     pub fn guess_tagged_values(
         &self,
-        batch: Batch,
+        batch: RowBatch,
         rows: &[u32],
         tags: &[u32],
         lookups: &mut Lookups,
@@ -436,7 +436,7 @@ mod tests {
                 let words =
                     Vec::from_iter((0..stride * 3000).map(|_| random.u64(..3) << random.u8(..12)));
                 let (batch, rows) = (
-                    Batch {
+                    RowBatch {
                         words: &words,
                         stride,
                     },

@@ -38,13 +38,11 @@ apart are `CHOOSE`, `SetToSeq` (and every fold, which is defined by it) and `ToS
 The old remark had three gaps besides `SetToSeq` and `ToString`. It ignored a `CHOOSE` whose result was fixed although a moved candidate could
 precede it in another image (`{None, a}` against `{None, z}`), a `CHOOSE` over a large `SUBSET`, and a later candidate whose test fails.
 
-**Short circuits.** `\E p \in P : 1 \div x[p] = 1` is true in one state of an orbit and an evaluation error in another. That is no doubt. The
-representative's evaluation shows that the formula is true in TLA+, in every image; only TLC's order makes it fail. Flagging it statically would
-flag every quantifier with a function application, so every specification. Evaluating all elements would make each decision tree read all of
-them, on the hot path of every symmetric search; that was not built. The bounded search and the required walks still find such errors.
+**Short circuits.** `\E p \in P : 1 \div x[p] = 1` is true in one state of an orbit and an evaluation error in another. So a quantifier
+over permuted values evaluates every element; see [hidden errors](hidden-errors.md).
 
 **Views.** If only the one assignment of a hidden variable, or `UNCHANGED`, mentions hidden variables, states with equal views are bisimilar. A second
-assignment, `v' \in S`, an argument and a subscript all count as reads. What remains is an evaluation error in that assignment.
+assignment, `v' \in S`, an argument and a subscript all count as reads. What remains is an [evaluation error in that assignment](hidden-errors.md).
 
 An invariant that reads a hidden variable is appended to the view, as `Attempt(Inv)`. While it holds, that part of the key is constant and the count is TLC's. A
 violating successor gets a new key, and is then an ordinary state with an ordinary schedule. The first plan was to test dropped successors like those

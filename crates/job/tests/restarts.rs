@@ -53,6 +53,16 @@ fn the_counts_and_the_counterexample_do_not_depend_on_the_encoding() {
     }
 }
 
+#[test]
+fn the_doubts_do_not_depend_on_the_encoding() {
+    let module = LATE_VALUES.replace("UNCHANGED count", "count' = [count EXCEPT ![9] = 0]");
+    for space in [Some(Space::Flat), Some(Space::Sets), None] {
+        let result = run_searches(&module, "", space);
+        let lines = Vec::from_iter(result.doubts.iter().map(|doubt| doubt.line));
+        assert_eq!(lines, [8], "{space:?}");
+    }
+}
+
 /// In the violating states, `Sell` gives `stock` a value outside the layout of sets.
 #[test]
 fn the_firings_of_a_violation_do_not_depend_on_the_layout() {

@@ -65,6 +65,8 @@ fn match_recursion<'a>(definition: &'a Definition, reference: &ExprKind) -> Opti
             let Pattern::Name(parameter) = &bounds[0].pattern else {
                 return None;
             };
+            // Another domain may lack the remainder after one of the choices.
+            get_operands(&bounds[0].set, Builtin::PowerSet)?;
             (std::slice::from_ref(parameter), &**body)
         }
         (_, parameters) => (parameters, &definition.body),

@@ -1,19 +1,21 @@
 //! The variables that a `VIEW` hides, and the formulas that depend on them.
 //!
 //! If only the assignments of hidden variables read one, states with equal views have equal steps and
-//! properties, so the view hides no violation other than a failure of such an assignment.
+//! properties, so the view hides no violation other than a failure of such an assignment, for which see
+//! [`assignments`].
+
+mod assignments;
+mod shape;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
+use self::assignments::{HiddenAssignments, HiddenRead, get_variable};
 use crate::limits::grow_stack;
 use crate::{
-    Binder, Builtin, Definition, DefinitionId, Expr, ExprKind, LocalId, Span, Specification,
-    VariableId,
+    Binder, Builtin, Definition, DefinitionId, Expr, ExprKind, LocalId, Specification, VariableId,
 };
 
 type VariableSet = BTreeSet<VariableId>;
-/// Where a formula depends on a hidden variable.
-type HiddenRead = (Span, VariableId);
 
 impl Specification {
     /// Excludes the variable of `TLCGet("level")`, which no user declares.
@@ -76,7 +78,7 @@ impl Specification {
         Some((node.span, get_variable(node)?))
     }
 
-    /// Returns a use of a hidden variable on which a step, a constraint or a safety property depends.
+    /// Returns a use of a hidden variable on which a step, its failure, a constraint or a safety property depends.
     pub fn find_hidden_read(&self) -> Option<HiddenRead> {
         let (hidden, view) = (self.list_hidden_variables(), self.view.as_ref()?);
         // The new value of a variable of which the view has a part can change the view.
@@ -85,7 +87,7 @@ impl Specification {
             specification: self,
             unused: hidden.iter().copied().filter(is_unused).collect(),
             hidden,
-            locals: HashMap::new(),
+            found: HiddenAssignments::default(),
             assignments: HashMap::new(),
             tested_locals: HashSet::new(),
         };
@@ -95,11 +97,11 @@ impl Specification {
             &self.invariants,
             &self.action_properties,
         ];
-        let next = &self.behavior.as_ref()?.next;
-        finder.list_assignments(next).err().or_else(|| {
-            let mut formulas = named.into_iter().flatten();
-            formulas.find_map(|it| self.find_variable(&it.formula, &finder.hidden))
-        })
+        let behavior = self.behavior.as_ref()?;
+        let mut formulas = named.into_iter().flatten();
+        (finder.list_assignments(&behavior.next).err())
+            .or_else(|| formulas.find_map(|it| self.find_variable(&it.formula, &finder.hidden)))
+            .or_else(|| (finder.found).find_partial_read(self, &behavior.init, &finder.hidden))
     }
 }
 
@@ -108,8 +110,8 @@ struct ReadFinder<'a> {
     hidden: VariableSet,
     /// The hidden variables of which the view has no part.
     unused: VariableSet,
-    /// The definitions of the `LET`s around actions. Only their uses count as reads.
-    locals: HashMap<LocalId, &'a Definition>,
+    /// Only the uses of its `LET` definitions count as reads.
+    found: HiddenAssignments<'a>,
     tested_locals: HashSet<LocalId>,
     /// The results of [`Self::list_assignments`]. An entry is `None` while it is being computed.
     assignments: HashMap<DefinitionId, Option<VariableSet>>,
@@ -136,9 +138,7 @@ impl<'a> ReadFinder<'a> {
                     && let Some(variable) = get_variable(&target[0])
                     && self.unused.contains(&variable) =>
             {
-                if self.has_partial_operator(&operands[1]) {
-                    self.refuse_reads(&operands[1])?;
-                }
+                self.found.values.push((variable, &operands[1]));
                 return Ok([variable].into());
             }
             ExprKind::Builtin(Unchanged, operands) => return self.list_unchanged(&operands[0]),
@@ -149,19 +149,23 @@ impl<'a> ReadFinder<'a> {
                 (arms.iter().map(|arm| &arm.1).chain(other.as_deref())).collect(),
             ),
             ExprKind::Binder(Binder::Exists, bounds, body) => {
+                self.found.bounds.extend(bounds);
                 (bounds.iter().map(|bound| &bound.set).collect(), vec![body])
             }
             ExprKind::Let(definitions, body) => {
-                (self.locals).extend(definitions.iter().map(|(id, it)| (*id, it)));
+                (self.found.locals).extend(definitions.iter().map(|(id, it)| (*id, it)));
                 (Vec::new(), vec![body])
             }
             ExprKind::Local(id, arguments)
-                if let Some(definition) = self.locals.get(id).filter(|it| !it.is_recursive) =>
+                if let Some(&definition) =
+                    self.found.locals.get(id).filter(|it| !it.is_recursive) =>
             {
+                self.add_arguments(definition, arguments);
                 (arguments.iter().collect(), vec![&definition.body])
             }
             ExprKind::Call(id, arguments) if self.assignments.get(id) != Some(&None) => {
                 arguments.iter().try_for_each(|it| self.refuse_reads(it))?;
+                self.add_arguments(&self.specification.definitions[*id], arguments);
                 if !self.assignments.contains_key(id) {
                     self.assignments.insert(*id, None);
                     let body = &self.specification.definitions[*id].body;
@@ -180,31 +184,10 @@ impl<'a> ReadFinder<'a> {
         Ok(assigned)
     }
 
-    /// Whether `value` may use an operator that fails for some values of the right type. An application is
-    /// none, or every table of counters would be a doubt.
-    fn has_partial_operator(&self, value: &Expr) -> bool {
-        use Builtin::{Assert, Divide, Head, Modulo, SubSeq, Tail};
-        let is_partial = |node: &Expr| match &node.kind {
-            ExprKind::Builtin(Divide | Modulo, operands) => {
-                !matches!(operands[1].kind, ExprKind::Constant(_))
-            }
-            ExprKind::Builtin(Assert | Head | Tail | SubSeq, _)
-            | ExprKind::Case(_, None)
-            | ExprKind::Binder(Binder::Choose, ..) => true,
-            _ => false,
-        };
-        let (mut roots, mut pending) = (vec![value], vec![value]);
-        let mut entered = HashSet::new();
-        while let Some(node) = pending.pop() {
-            if let ExprKind::Local(id, _) = &node.kind
-                && let Some(definition) = self.locals.get(id).filter(|_| entered.insert(*id))
-            {
-                roots.push(&definition.body);
-                pending.push(&definition.body);
-            }
-            node.visit_children(|child| pending.push(child));
+    fn add_arguments(&mut self, definition: &Definition, arguments: &'a [Expr]) {
+        for (&parameter, argument) in definition.parameters.iter().zip(arguments) {
+            (self.found.arguments.entry(parameter).or_default()).push(argument);
         }
-        (self.specification.find_used_node(roots, is_partial)).is_some()
     }
 
     fn list_unchanged(&mut self, operand: &'a Expr) -> Result<VariableSet, HiddenRead> {
@@ -234,7 +217,7 @@ impl<'a> ReadFinder<'a> {
         let mut pending = vec![expression];
         while let Some(node) = pending.pop() {
             if let ExprKind::Local(id, _) = &node.kind
-                && let Some(&definition) = self.locals.get(id)
+                && let Some(&definition) = self.found.locals.get(id)
                 && self.tested_locals.insert(*id)
             {
                 grow_stack(|| self.refuse_reads(&definition.body))?;
@@ -242,13 +225,5 @@ impl<'a> ReadFinder<'a> {
             node.visit_children(|child| pending.push(child));
         }
         Ok(())
-    }
-}
-
-fn get_variable(node: &Expr) -> Option<VariableId> {
-    match &node.kind {
-        ExprKind::Variable(variable) => Some(*variable),
-        ExprKind::Builtin(Builtin::MappedVariable, operands) => get_variable(&operands[0]),
-        _ => None,
     }
 }

@@ -203,6 +203,12 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
             }
             PropertyKind::Assertion => {
                 property = "no failed assertion or run-time error".to_owned();
+                let is_reduction = |name: &String| name == "SYMMETRY" || name.starts_with("VIEW");
+                if result.reductions.unreduced_states.is_none()
+                    && result.bounds.assumptions.iter().any(is_reduction)
+                {
+                    property += " in the states that represent the others";
+                }
                 &mut holding
             }
             _ if *is_initial_only => {

@@ -19,6 +19,7 @@ mod deletion;
 mod diff;
 mod distributed_results;
 mod documentation;
+mod doubt_recovery;
 mod doubts;
 mod edited_models;
 mod environment;

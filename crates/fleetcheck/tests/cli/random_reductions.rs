@@ -12,8 +12,9 @@ use crate::support::Output;
 
 const SPECIFICATION_COUNT: u64 = 150;
 
-/// None can fail. The first [`NEUTRAL_COUNT`] neither break the symmetry nor read `hidden`.
-const CONDITIONS: [&str; 12] = [
+/// The first [`NEUTRAL_COUNT`] neither break the symmetry nor read `hidden`. The last three fail unless
+/// `owner` is the first element of a quantifier.
+const CONDITIONS: [&str; 15] = [
     "count < 2",
     "count # 1",
     r"owner \notin members",
@@ -26,8 +27,20 @@ const CONDITIONS: [&str; 12] = [
     r"members = {} \/ owner = CHOOSE node \in members : TRUE",
     r#"ToString(owner) # "b""#,
     r"(CHOOSE node \in {None, owner} : TRUE) = owner",
+    r"TRUE = \E node \in Nodes : (owner :> TRUE)[node]",
+    r"\A node \in Nodes : (owner :> FALSE)[node]",
+    r"TRUE = \E node \in members \cup {owner} : (owner :> TRUE)[node]",
 ];
 const NEUTRAL_COUNT: usize = 5;
+/// The last two can fail.
+const INCREMENTS: [&str; 6] = [
+    "hidden' = (hidden + 1) % 6",
+    "hidden' = (hidden + count + 1) % 6",
+    "hidden' = IF hidden < 5 THEN hidden + 1 ELSE 0",
+    "hidden' = LET next == <<hidden + 1>> IN next[1] % 6",
+    "hidden' = <<1, 2, 3, 4>>[hidden + 1]",
+    "hidden' = IF hidden < 4 THEN hidden + 1 ELSE <<0>>[count]",
+];
 
 fn select_condition(random: &mut StdRng) -> String {
     let count = if random.random_ratio(2, 3) {
@@ -43,7 +56,7 @@ fn generate_body(random: &mut StdRng) -> String {
         ["count' = (count + 1) % 4", "UNCHANGED count"],
         [r"owner' \in Nodes", "UNCHANGED owner"],
         [r"members' = members \cup {owner}", "UNCHANGED members"],
-        ["hidden' = (hidden + 1) % 6", "UNCHANGED hidden"],
+        [*INCREMENTS.choose(random).unwrap(), "UNCHANGED hidden"],
     ];
     let actions = [(); 4].map(|()| {
         let guard = select_condition(random);

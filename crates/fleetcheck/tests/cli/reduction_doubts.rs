@@ -206,6 +206,13 @@ fn a_recursion_by_choose_is_a_doubt_unless_it_is_a_sum() {
 }
 
 #[test]
+fn a_sum_whose_domain_may_lack_a_remainder_is_a_doubt() {
+    let body = r"LET F[S \in {members, members \ {owner}, {}}] == IF S = {} THEN 0 ELSE LET x == CHOOSE y \in S : TRUE IN 1 + F[S \ {x}] IN F[members] < 99";
+    let result = check_main(&create_symmetric_sandbox(body, UNBOUNDED), "", 1);
+    assert_doubt(&result, "symmetry", 10);
+}
+
+#[test]
 fn a_quantified_property_is_a_doubt_only_over_an_asymmetric_set() {
     for (set, has_doubt) in [("Nodes", false), (r"{CHOOSE node \in Nodes : TRUE}", true)] {
         let body = format!(r"TRUE  Always == \A node \in {set} : [](owner = node \/ owner # node)");
@@ -213,6 +220,104 @@ fn a_quantified_property_is_a_doubt_only_over_an_asymmetric_set() {
         let result = check_main(&sandbox, "--allow symmetry", 0);
         assert_eq!(result["doubts"].is_array(), has_doubt, "{set}");
     }
+}
+
+/// No sample, walk or bounded search reaches `Late`, in which `owner` has the value of `Init` in the
+/// search with symmetry. `formula` is on line 7.
+fn create_late_sandbox(formula: &str, config: &str) -> Sandbox {
+    let body = format!(
+        r"INSTANCE FiniteSets CONSTANTS Nodes, Wide VARIABLES clock, owner, members
+Swaps == Permutations(Nodes)  Late == clock = <<62, 2, 59>>
+Init == clock = <<0, 0, 0>> /\ owner \in Nodes /\ members = {{}}
+Weight(node) == IF node = owner THEN 1 ELSE 0  Inverse(node) == 1 \div Weight(node)
+Formula == Late => {formula}
+Tick == \E i \in 1..3 : clock[i] < 66 /\ clock' = [clock EXCEPT ![i] = @ + 1]
+Step == Tick /\ members' = (IF clock[1] = 0 THEN {{}} ELSE Nodes) /\ UNCHANGED owner
+Guarded == Step /\ Formula"
+    );
+    let constants =
+        "INIT Init SYMMETRY Swaps CHECK_DEADLOCK FALSE CONSTANTS Nodes = {a, z} Wide = {1, 2, 3}";
+    create_sandbox(&body, &format!("{constants} {config}"))
+}
+
+#[test]
+fn an_error_on_an_element_that_a_quantifier_skips_is_a_doubt() {
+    let (invariant, guard) = ("NEXT Step INVARIANT Formula", "NEXT Guarded");
+    for (formula, config) in [
+        (r"\E node \in Nodes : Inverse(node) = 1", invariant),
+        (r"\E node \in members : Inverse(node) = 1", invariant),
+        (r"~\A node \in members : Inverse(node) = 0", invariant),
+        (
+            r"\E i \in 1..2, node \in Nodes : Inverse(node) = i",
+            invariant,
+        ),
+        (
+            r"\E S \in SUBSET (members \X Wide) : \E pair \in S : Inverse(pair[1]) = 1",
+            invariant,
+        ),
+        (
+            r"ENABLED \E node \in Nodes : owner' = node /\ Inverse(node) = 1",
+            invariant,
+        ),
+        (
+            r"\A node \in Nodes : Inverse(node) = 0",
+            "NEXT Step CONSTRAINT Formula",
+        ),
+        (r"\A node \in Nodes : Inverse(node) = 0", guard),
+        (r"\A node \in members : Inverse(node) = 0", guard),
+        (
+            r"\A node \in Nodes : Inverse(node) = 0 /\ owner' = owner",
+            guard,
+        ),
+    ] {
+        let sandbox = create_late_sandbox(formula, config);
+        check_main(&sandbox, "--symmetry off", 1);
+        assert_doubt(&check_main(&sandbox, "--allow symmetry", 0), "symmetry", 7);
+        let total_formula = formula.replace("Inverse", "Weight");
+        check_main(&create_late_sandbox(&total_formula, config), "", 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the error is hidden")]
+fn known_issue_an_error_on_an_element_that_an_inclusion_skips_is_found() {
+    let formula = r"~(Nodes \subseteq {node \in Nodes \cup Nat : Inverse(node) = 0})";
+    let sandbox = create_late_sandbox(formula, "NEXT Step INVARIANT Formula");
+    check_main(&sandbox, "--symmetry off", 1);
+    let output = sandbox.create_command("check Main.tla").output().unwrap();
+    assert!(!output.status.success(), "the error is hidden");
+}
+
+#[test]
+fn only_a_confirmed_result_excludes_an_error_in_every_state() {
+    for (config, is_qualified) in [(UNBOUNDED, true), (BOUNDED, false)] {
+        let output = create_symmetric_sandbox("TRUE", config).run_command("check Main.tla", 0);
+        let claim = "run-time error in the states that represent the others";
+        assert_eq!(output.stdout.contains(claim), is_qualified, "{config}");
+    }
+}
+
+#[test]
+fn a_quantifier_whose_order_no_permutation_changes_is_no_doubt() {
+    let formula = r"\E i \in {clock[2], clock[3]} : 2 \div (59 - i) = 0";
+    check_main(
+        &create_late_sandbox(formula, "NEXT Step INVARIANT Formula"),
+        "",
+        0,
+    );
+}
+
+#[test]
+fn a_tie_on_an_absent_element_is_no_doubt() {
+    // The element 2 has a flag, and a tie, but is absent whenever the filter is evaluated.
+    let body = r"CONSTANTS Nodes VARIABLES clock, owner, keys
+Swaps == Permutations(Nodes)
+Init == clock = <<0, 0, 0>> /\ owner \in Nodes /\ keys = {}
+Tick == \E i \in 1..3 : clock[i] < 66 /\ clock' = [clock EXCEPT ![i] = @ + 1]
+Next == Tick /\ UNCHANGED owner /\ keys' \in IF clock[1] < 3 THEN SUBSET {1, 2} ELSE {{1}}
+Safe == clock[1] > 3 => {key \in keys : (CHOOSE node \in Nodes : key = 2 \/ node = owner) = owner} = {1}";
+    let config = "INIT Init NEXT Next INVARIANT Safe SYMMETRY Swaps CHECK_DEADLOCK FALSE CONSTANT Nodes = {a, z}";
+    assert!(check_main(&create_sandbox(body, config), "", 0)["doubts"].is_null());
 }
 
 #[test]
@@ -341,10 +446,118 @@ fn a_view_is_a_doubt_only_if_something_depends_on_what_it_hides() {
     check_main(&create_view_sandbox("sent' = sent + 1", "sent >= 0"), "", 3);
 }
 
+/// Returns the line of the doubt of a view that hides `ghost`. `first` is on line 5, and `second` on line 6.
+fn find_ghost_doubt(initial: &str, first: &str, second: &str) -> Option<u64> {
+    let body = format!(
+        r"INSTANCE Sequences INSTANCE FiniteSets VARIABLES phase, ghost, ticks
+Max(a, b) == IF a > b THEN a ELSE b  Init == phase = 0 /\ ticks = 0 /\ ghost {initial}
+First(key) == ghost' = {first}
+Second(key) == ghost' = {second}
+Next == phase' = 1 - phase /\ ticks' = ticks + 1 /\ \E key \in 1..2 : First(key) \/ Second(key)
+View == phase"
+    );
+    let sandbox = create_sandbox(&body, "INIT Init NEXT Next VIEW View");
+    check_main(&sandbox, "--allow view", 0)["doubts"][0]["line"].as_u64()
+}
+
+#[test]
+fn counters_and_histories_that_a_view_hides_are_no_doubt() {
+    for (initial, first, second) in [
+        ("= 0", "IF ghost < 3 THEN ghost + key ELSE 0", "ghost"),
+        (r"\in {0, 1}", "Max(ghost, phase)", "ghost + 1"),
+        ("= FALSE", r"(ghost \/ ~ghost)", "~ghost"),
+        (
+            "= <<0, 0>>",
+            "[ghost EXCEPT ![key] = @ + 1]",
+            "<<0, ghost[1]>>",
+        ),
+        (
+            r"= [k \in 1..2 |-> 0]",
+            "[ghost EXCEPT ![key] = ghost[key] + 1]",
+            r"[k \in 1..2 |-> ghost[k] % 2]",
+        ),
+        (
+            "= [count |-> 0, log |-> <<>>]",
+            "[ghost EXCEPT !.count = ghost.count + 1]",
+            "[ghost EXCEPT !.log = Append(@, ghost.count)]",
+        ),
+        (
+            "= <<>>",
+            r"ghost \o <<phase>>",
+            "IF Len(ghost) > 3 THEN <<>> ELSE Append(ghost, key)",
+        ),
+        (
+            "= {}",
+            r"ghost \cup {[from |-> key]}",
+            r"ghost \ {[from |-> phase]}",
+        ),
+        ("= <<>>", "(key :> phase) @@ ghost", "ghost"),
+        (r#"= "none""#, "[last |-> key]", "phase"),
+    ] {
+        assert_eq!(find_ghost_doubt(initial, first, second), None, "{first}");
+    }
+}
+
+/// Each fails only after more steps than any other search takes.
+#[test]
+fn a_hidden_value_that_decides_whether_an_assignment_fails_is_a_doubt() {
+    let late_text = r#"IF ticks = 50000 THEN "text" ELSE 0"#;
+    for (initial, first, second) in [
+        ("= 0", r"[n \in 0..20000 |-> n + 1][ghost]", "ghost"),
+        (
+            "= 0",
+            "IF ghost = 50000 THEN <<1>>[2] ELSE ghost + 1",
+            "ghost",
+        ),
+        (
+            "= 0",
+            r"IF ghost = 50000 THEN 1 \div 0 ELSE ghost + 1",
+            "ghost",
+        ),
+        (
+            "= 0",
+            r"LET Pick(a, b) == IF a < 50000 THEN a ELSE b IN Pick(ghost + 1, <<1>>[2])",
+            "ghost",
+        ),
+        ("= TRUE", r"(ticks < 50000 \/ <<TRUE>>[2])", "ghost"),
+        ("= 0", "ghost + 1", late_text),
+        ("= 0", "ghost + 1", r"IF ticks = 50000 THEN {} ELSE 0"),
+        ("= 0", "ticks * ticks", "ghost"),
+        (
+            "= <<0, 0>>",
+            "<<ghost[key], 0>>",
+            "IF ticks = 50000 THEN <<>> ELSE ghost",
+        ),
+        (
+            "= [a |-> 0]",
+            "[a |-> ghost.a]",
+            "IF ticks = 50000 THEN [b |-> 0] ELSE ghost",
+        ),
+        (
+            r"= [k \in 1..2 |-> 0]",
+            "[ghost EXCEPT ![key] = @ + 1]",
+            &format!("[ghost EXCEPT ![1] = {late_text}]"),
+        ),
+        (
+            "= <<>>",
+            "Append(ghost, 1)",
+            "IF ticks = 50000 THEN [a |-> 0] ELSE <<>>",
+        ),
+        (r"\in {0, 1}", "ghost + 1", late_text),
+    ] {
+        assert_eq!(find_ghost_doubt(initial, first, second), Some(5), "{first}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "the error is hidden")]
-fn known_issue_a_failing_application_in_a_hidden_assignment_is_found() {
-    let sandbox = create_view_sandbox("sent' = [n \\in 0..20000 |-> n + 1][sent]", "TRUE");
+fn known_issue_incomparable_elements_of_a_hidden_set_are_found() {
+    let body = r#"VARIABLES phase, seen, ticks
+Init == phase = 0 /\ seen = {1} /\ ticks = 0
+Next == phase' = 1 - phase /\ ticks' = ticks + 1 /\ seen' = seen \cup (IF ticks = 20000 THEN {"a"} ELSE {})
+View == phase"#;
+    let sandbox = create_sandbox(body, "INIT Init NEXT Next VIEW View");
+    check_main(&sandbox, "--view off", 1);
     let output = sandbox.create_command("check Main.tla").output().unwrap();
     assert!(!output.status.success(), "the error is hidden");
 }

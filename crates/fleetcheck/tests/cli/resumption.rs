@@ -15,7 +15,7 @@ Next == \/ a < 250 /\ a' = a + 1 /\ UNCHANGED <<b, c, mode>>
 ====";
 
 /// Stops `command` at the first step `name` from `min_level` on, and returns the level of that step.
-fn stop_at_step(sandbox: &Sandbox, command: &str, name: &str, min_level: u32) -> u32 {
+pub fn stop_at_step(sandbox: &Sandbox, command: &str, name: &str, min_level: u32) -> u32 {
     sandbox.set_breakpoint(name, min_level);
     let mut child = sandbox.spawn_piped(command);
     let hits = sandbox.wait_for_hits(1, || child.try_wait().unwrap().is_some());

@@ -10,6 +10,8 @@ use crate::value::Store;
 #[derive(Clone, Copy)]
 pub enum OrderOperator {
     Choose,
+    /// It skips the elements after the one that decides it.
+    Quantifier,
     SetToSeq,
     ToString,
 }
@@ -26,7 +28,7 @@ impl OrderOperator {
 
 #[derive(Default)]
 pub struct OrderSites {
-    /// A register identifies each: that of a `CHOOSE`, or that of [`create_site_operand`].
+    /// A register identifies each: that of a bound, or that of [`create_site_operand`].
     pub sites: Vec<(Register, OrderOperator, Span)>,
     /// Further sites cannot break a symmetry, and are not listed.
     pub is_closed: bool,

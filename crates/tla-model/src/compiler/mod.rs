@@ -14,7 +14,9 @@ use fleetcheck_tla::{
 };
 use itertools::Itertools;
 
-use crate::code::nodes::{create_builtin, create_constant, create_node, finish_node};
+use crate::code::nodes::{
+    create_builtin, create_constant, create_node, finish_node, remove_caches,
+};
 use crate::code::{Code, Facts, NodeKind, Register, Routines, Update};
 use crate::fault::grow_stack;
 use crate::value::{Kind, Store, Value, import_value};
@@ -260,6 +262,14 @@ impl<'a> Compiler<'a> {
                     }
                 }
                 if matches!(binder, Binder::Forall | Binder::Exists) {
+                    for (register, set) in &bounds {
+                        if !matches!(
+                            remove_caches(set).kind,
+                            NodeKind::Builtin(Builtin::Range, _)
+                        ) {
+                            self.add_order_site(OrderOperator::Quantifier, *register);
+                        }
+                    }
                     // In TLC's order, the first bound varies fastest.
                     bounds.reverse();
                     for index in (1..bounds.len()).rev() {

@@ -7,7 +7,7 @@ use fleetcheck_tla::{Binder, Builtin, Span};
 
 use super::Evaluator;
 use super::application::{apply_keys, enter_item};
-use super::binders::evaluate_first_bound;
+use super::binders::{evaluate_first_bound, test_any_binding};
 use super::branches::{confirm, run_action_branches, run_branch, run_branches, test_nested};
 use super::calls::{call_action, run_in_registers};
 use super::guards::{GuardMode, evaluate_guard};
@@ -367,6 +367,14 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
         NodeKind::Unchanged(variables, span) => {
             return keep_variables(evaluator, variables, *span, rest);
         }
+        NodeKind::Binder(Binder::Exists, bounds, body)
+            if !rest.is_exhaustive && evaluator.asymmetries.is_watched(bounds[0].0) =>
+        {
+            let run = |it: &mut Evaluator| run_branch(it, None, |it| run_action(it, body, rest));
+            return confirm(!test_any_binding(evaluator, bounds, |it| {
+                test_nested(it, run)
+            })?);
+        }
         NodeKind::Binder(Binder::Exists, bounds, body) => {
             let register = &bounds[0].0;
             let set = evaluate_first_bound(evaluator, bounds)?;
@@ -384,6 +392,10 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
         NodeKind::Binder(Binder::Forall, bounds, body) => {
             let mut universal = Universal::evaluate_bounds(evaluator, bounds, body)?;
             let binding_count = universal.force_sets(evaluator)?;
+            let end = rest.replace_work(Work::Finish(&|_| Ok(())));
+            universal.watch_action(evaluator, binding_count, &|it| {
+                run_action(it, universal.body, &end)
+            })?;
             let work = Work::Bindings(&universal, 0, binding_count, rest);
             return resume_action(evaluator, &rest.replace_work(work));
         }

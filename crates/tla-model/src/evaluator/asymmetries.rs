@@ -5,8 +5,12 @@ use std::sync::Arc;
 use fleetcheck_tla::{Builtin, DoubtName, Expr, ExprKind, Span, Specification};
 use rustc_hash::FxHashMap;
 
+use super::Evaluator;
+use super::branches::{confirm, test_nested};
+use super::speculation::Optimization;
 use crate::code::order_sites::{OrderOperator, OrderSites, get_site_register};
 use crate::code::{Code, Register};
+use crate::fault::{Fallible, Fault};
 use crate::value::{Group, Store, Value};
 
 #[derive(Clone, Default)]
@@ -43,6 +47,9 @@ impl Asymmetries {
         let describe_site = |&(register, operator, span): &(Register, OrderOperator, Span)| {
             let cause = match operator {
                 OrderOperator::Choose => "has a CHOOSE among permuted values",
+                OrderOperator::Quantifier => {
+                    "has a quantifier over permuted values that may fail on an element that it skips"
+                }
                 OrderOperator::SetToSeq => "depends on the order of permuted values in a set",
                 OrderOperator::ToString => {
                     uses_text.then_some("turns a permuted value into a string")?
@@ -74,41 +81,107 @@ impl Asymmetries {
         store.finish_sorted_set(start)
     }
 
-    /// Records an asymmetry of the `SetToSeq` at `site` if a permutation may reorder its result.
-    pub fn watch_sequence(&mut self, store: &mut Store, site: &Code, sequence: Value) {
-        if store.get_items(sequence).len() > 1 {
-            self.watch_text(store, site, sequence);
-        }
-    }
-
-    /// Records an asymmetry of the `ToString` at `site` if a permutation changes its operand.
-    pub fn watch_text(&mut self, store: &mut Store, site: &Code, value: Value) {
-        let register = get_site_register(store, site);
-        if self.is_watched(register) && !self.group.fixes_value(store, value) {
-            self.record_asymmetry(register);
-        }
-    }
-
-    /// Records an asymmetry of a `CHOOSE` among the subsets of `base`, which are too many to look for a tie.
-    pub fn watch_subset_choice(&mut self, store: &mut Store, register: Register, base: Value) {
-        if self.is_watched(register)
-            && (store.get_items(base).to_vec().into_iter())
-                .any(|it| !self.group.fixes_value(store, it))
-        {
-            self.record_asymmetry(register);
-        }
-    }
-
-    pub fn record_asymmetry(&mut self, register: Register) {
-        if !self.asymmetric_registers.contains(&register) {
-            self.asymmetric_registers.push(register);
-            self.remarks.push(self.sites[&register].clone());
-        }
-    }
-
     /// Saves the search for further ties where one is known. That changes what evaluations read, so
     /// no decision tree may exist yet.
     pub fn ignore_known_ties(&mut self) {
         Arc::make_mut(&mut self.sites).retain(|_, remark| !self.remarks.contains(remark));
+    }
+}
+
+impl Evaluator {
+    /// Ends a speculation with [`Fault::Stopped`] if the asymmetry at `register` is new, because the
+    /// specification may never ask for that evaluation.
+    pub(super) fn record_asymmetry(&mut self, register: Register) -> Fallible<()> {
+        if !self.asymmetries.asymmetric_registers.contains(&register) {
+            if self.budget.is_some() {
+                self.abandon_speculation()?;
+            }
+            let asymmetries = &mut self.asymmetries;
+            asymmetries.asymmetric_registers.push(register);
+            (asymmetries.remarks).push(asymmetries.sites[&register].clone());
+        }
+        Ok(())
+    }
+
+    /// Whether a permutation changes an element of `set`, which is not lazy.
+    pub(super) fn has_moved_element(&mut self, set: Value) -> Fallible<bool> {
+        let (group, store) = (&self.asymmetries.group, self.reader.get_store());
+        let mut indexes = 0..store.get_elements(set)?.len();
+        Ok(indexes.any(|index| !group.fixes_value(store, store.get_items(set)[index])))
+    }
+
+    /// Records an asymmetry of the `SetToSeq` at `site` if a permutation may reorder its result.
+    pub(super) fn watch_sequence(&mut self, site: &Code, sequence: Value) -> Fallible<()> {
+        match self.get_store().get_items(sequence).len() {
+            0 | 1 => Ok(()),
+            _ => self.watch_text(site, sequence),
+        }
+    }
+
+    /// Records an asymmetry of the `ToString` at `site` if a permutation changes its operand.
+    pub(super) fn watch_text(&mut self, site: &Code, value: Value) -> Fallible<()> {
+        let (asymmetries, store) = (&self.asymmetries, self.reader.get_store());
+        let register = get_site_register(store, site);
+        if asymmetries.is_watched(register) && !asymmetries.group.fixes_value(store, value) {
+            self.record_asymmetry(register)?;
+        }
+        Ok(())
+    }
+
+    /// Records an asymmetry of a search among the subsets of `base`, which are too many to test them all.
+    pub(super) fn watch_subset_choice(&mut self, register: Register, base: Value) -> Fallible<()> {
+        if self.asymmetries.is_watched(register) && self.has_moved_element(base)? {
+            self.record_asymmetry(register)?;
+        }
+        Ok(())
+    }
+
+    /// Runs `body` on the elements that only another state of the orbit evaluates. Returns `None` if it fails.
+    /// It has no budget, because the outcome would then depend on caches.
+    pub(super) fn attempt_skipped_elements<T>(
+        &mut self,
+        body: impl FnOnce(&mut Self) -> Fallible<T>,
+    ) -> Fallible<Option<T>> {
+        match self.attempt_evaluation(body) {
+            Err(Fault::CallDepth) if self.budget.is_none() && self.recover_from_limit() => Ok(None),
+            Err(fault) if self.is_recoverable(fault) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Whether a binding decides the watched quantifier at `register` over the lazy `sets`. `find_all` tests every
+    /// binding, and `find_first` stops at the first such one. Records an asymmetry if only `find_all` fails.
+    pub(super) fn watch_quantifier(
+        &mut self,
+        register: Register,
+        sets: &[Value],
+        find_all: &dyn Fn(&mut Self) -> Fallible<bool>,
+        find_first: &dyn Fn(&mut Self) -> Fallible<bool>,
+    ) -> Fallible<bool> {
+        let find_exactly = |evaluator: &mut Self| {
+            let mut is_permuted = false;
+            for &set in sets {
+                let set = evaluator.reader.force_value(set)?;
+                is_permuted = is_permuted || evaluator.has_moved_element(set)?;
+            }
+            if !is_permuted {
+                return find_first(evaluator);
+            }
+            if let Some(is_found) = evaluator.attempt_skipped_elements(find_all)? {
+                return Ok(is_found);
+            }
+            let is_found = find_first(evaluator)?;
+            evaluator.record_asymmetry(register).map(|()| is_found)
+        };
+        if !self.reader.recorder.is_recording() || !sets.iter().any(|set| set.is_lazy()) {
+            return find_exactly(self);
+        }
+        // Whether a lazy set has a moved element matters only if a binding fails, and would read all of it.
+        match self.run_speculation(Optimization::AbsentValues, find_all) {
+            None => {}
+            Some(Err(fault)) if self.is_recoverable(fault) => {}
+            Some(result) => return result,
+        }
+        test_nested(self, |it| confirm(!find_exactly(it)?))
     }
 }

@@ -5,7 +5,9 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::Evaluator;
-use super::branches::{confirm, find_recorded_cells, test_any_element, test_nested};
+use super::branches::{
+    confirm, find_recorded_cells, test_any_element, test_each_element, test_nested,
+};
 use super::filters::filter_lazily;
 use super::speculation::Optimization;
 use super::validation::{evaluate_validated, validate_bounds};
@@ -15,6 +17,9 @@ use crate::lazy::sets as lazy_sets;
 use crate::value::{Value, sets};
 
 pub(super) type Bounds = [(Register, Code)];
+
+/// A quantifier that skips subsets of more permuted values is a doubt.
+const MAX_WATCHED_BASE_SIZE: u64 = 12;
 
 /// Returns false if `test` is false for `element` in every state.
 fn is_candidate(
@@ -82,8 +87,7 @@ fn find_element(
     Ok(None)
 }
 
-/// Whether another element of `set` than `chosen` satisfies `test` while a permutation changes either, or
-/// the search for one is too long.
+/// Whether another element of `set` than `chosen` satisfies or fails `test` while a permutation changes either.
 fn may_have_tie(
     evaluator: &mut Evaluator,
     set: Value,
@@ -96,12 +100,7 @@ fn may_have_tie(
         return Ok(false);
     }
     let find_other = |it: &mut Evaluator| find_element(it, rivals, test);
-    match evaluator.run_speculation(Optimization::TieSearch, find_other) {
-        Some(Ok(other)) => Ok(other.is_some()),
-        Some(Err(fault)) if evaluator.is_recoverable(fault) => Ok(true),
-        Some(Err(fault)) => Err(fault),
-        None => Ok(true),
-    }
+    Ok(evaluator.attempt_skipped_elements(find_other)? != Some(None))
 }
 
 /// Returns `S` if `set` is `SUBSET S`, and is too large to be built for one search.
@@ -233,7 +232,7 @@ pub(super) fn evaluate_binder(
     if binder == Binder::Choose
         && let Some(base) = find_large_power_set(evaluator, set)?
     {
-        (evaluator.asymmetries).watch_subset_choice(evaluator.reader.get_store(), *register, base);
+        evaluator.watch_subset_choice(*register, base)?;
         return find_subset(evaluator, base, &test)?.ok_or(Fault::Evaluation);
     }
     let set = evaluate_first_bound(evaluator, bounds)?;
@@ -245,7 +244,7 @@ pub(super) fn evaluate_binder(
             if evaluator.asymmetries.is_watched(*register)
                 && may_have_tie(evaluator, set, chosen, &test)?
             {
-                evaluator.asymmetries.record_asymmetry(*register);
+                evaluator.record_asymmetry(*register)?;
             }
             Ok(chosen)
         }
@@ -262,10 +261,76 @@ pub(super) fn test_any_binding(
     let (register, set) = &bounds[0];
     let test = |it: &mut Evaluator, element| it.bind_register(*register, element, &test);
     if let Some(base) = find_large_power_set(evaluator, set)? {
-        return Ok(find_subset(evaluator, base, &test)?.is_some());
+        return test_any_subset(evaluator, *register, base, &test);
     }
     let set = evaluate_first_bound(evaluator, bounds)?;
-    test_any_element(evaluator, set, test)
+    if !evaluator.asymmetries.is_watched(*register) {
+        return test_any_element(evaluator, set, test);
+    }
+    let recorder = &evaluator.reader.recorder;
+    if !recorder.is_recording() || recorder.is_speculating {
+        return test_nested(evaluator, |it| {
+            confirm(!watch_elements(it, *register, set, &test)?)
+        });
+    }
+    let find_all = |it: &mut Evaluator| test_each_element(it, set, &test);
+    let find_first = |it: &mut Evaluator| test_any_element(it, set, test);
+    evaluator.watch_quantifier(*register, &[set], &find_all, &find_first)
+}
+
+/// Does the work of [`Evaluator::watch_quantifier`] in one pass over the lazy `set`, where no fork is recorded.
+fn watch_elements(
+    evaluator: &mut Evaluator,
+    register: Register,
+    set: Value,
+    test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
+) -> Fallible<bool> {
+    let set = evaluator.reader.force_value(set)?;
+    let length = evaluator.get_store().get_elements(set)?.len();
+    let test_index = |evaluator: &mut Evaluator, index: usize| {
+        let element = evaluator.get_store().get_items(set)[index];
+        test(evaluator, element)
+    };
+    for index in 0..length {
+        if !test_index(evaluator, index)? {
+            continue;
+        }
+        let test_rest = |it: &mut Evaluator| {
+            (index + 1..length).try_for_each(|index| test_index(it, index).map(drop))
+        };
+        if index + 1 < length
+            && evaluator.has_moved_element(set)?
+            && evaluator.attempt_skipped_elements(test_rest)?.is_none()
+        {
+            evaluator.record_asymmetry(register)?;
+        }
+        return Ok(true);
+    }
+    Ok(false)
+}
+
+/// Whether `test` holds for a subset of `base`, which is bound to `register`.
+pub(super) fn test_any_subset(
+    evaluator: &mut Evaluator,
+    register: Register,
+    base: Value,
+    test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
+) -> Fallible<bool> {
+    let is_found = find_subset(evaluator, base, test)?.is_some();
+    if is_found
+        && evaluator.asymmetries.is_watched(register)
+        && evaluator.has_moved_element(base)?
+    {
+        let test_each = |it: &mut Evaluator| {
+            find_subset(it, base, &|it, subset| test(it, subset).map(|_| false))
+        };
+        if evaluator.count_elements(base) > MAX_WATCHED_BASE_SIZE
+            || evaluator.attempt_skipped_elements(test_each)?.is_none()
+        {
+            evaluator.record_asymmetry(register)?;
+        }
+    }
+    Ok(is_found)
 }
 
 /// Returns the domain of a function constructor with `bounds`.

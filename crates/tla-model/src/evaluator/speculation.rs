@@ -19,8 +19,6 @@ pub(super) enum Optimization {
     NestedTrees,
     /// A predicate is tested on values that the state may lack, or in another order than TLC's.
     AbsentValues,
-    /// A `CHOOSE` tests the elements after the chosen one.
-    TieSearch,
 }
 
 /// One bit per [`Optimization`].

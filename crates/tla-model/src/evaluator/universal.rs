@@ -4,10 +4,12 @@
 use smallvec::SmallVec;
 
 use super::Evaluator;
-use super::binders::{Bounds, evaluate_first_bound, find_large_power_set, find_subset};
-use super::branches::{confirm, record_hit, run_branches, run_element_branches, test_nested};
+use super::binders::{Bounds, evaluate_first_bound, find_large_power_set, test_any_subset};
+use super::branches::{
+    confirm, record_hit, run_branch, run_branches, run_element_branches, test_nested,
+};
 use super::speculation::Optimization;
-use crate::code::{Node, NodeKind};
+use crate::code::{Node, NodeKind, Register};
 use crate::fault::Fallible;
 use crate::value::{Store, Value, sets};
 
@@ -35,13 +37,15 @@ pub(super) fn test_universal(
             let complement = sets::select_elements(evaluator.get_store(), base, is_absent);
             Ok(subset != base && !test_subset(evaluator, complement)?)
         };
+        // The empty set is the first in every order.
         return Ok(test_subset(evaluator, Value::EMPTY_SET)?
-            && find_subset(evaluator, base, &is_exception)?.is_none());
+            && !test_any_subset(evaluator, *register, base, &is_exception)?);
     }
     Universal::evaluate_bounds(evaluator, bounds, body)?.test_bindings(evaluator, test)
 }
 
 /// A universal quantifier with the values of all of its bounds.
+#[derive(Clone)]
 pub(super) struct Universal<'a> {
     bounds: &'a Bounds,
     sets: SmallVec<[Value; 2]>,
@@ -102,24 +106,59 @@ impl<'a> Universal<'a> {
     }
 
     /// Whether `test` holds for the body with every binding.
-    fn test_bindings(mut self, evaluator: &mut Evaluator, test: Test) -> Fallible<bool> {
+    fn test_bindings(&self, evaluator: &mut Evaluator, test: Test) -> Fallible<bool> {
+        let find_all =
+            |it: &mut Evaluator| test_nested(it, |it| self.record_exceptions(it, 0, test));
+        let find_first = |it: &mut Evaluator| {
+            test_nested(it, |evaluator| {
+                let mut forced = self.clone();
+                let binding_count = forced.force_sets(evaluator)?;
+                forced.confirm_positions(evaluator, 0..binding_count, test)
+            })
+        };
+        if let Some(register) = self.find_watched_register(evaluator) {
+            return Ok(!evaluator.watch_quantifier(
+                register,
+                &self.sets,
+                &find_all,
+                &find_first,
+            )?);
+        }
         // The order matters only if a binding has an error, and any order reads less of a lazy set.
         if evaluator.reader.recorder.is_recording() && self.sets.iter().any(|it| it.is_lazy()) {
-            let find_exception =
-                |it: &mut Evaluator| test_nested(it, |it| self.record_exceptions(it, 0, test));
-            match evaluator.run_speculation(Optimization::AbsentValues, find_exception) {
+            match evaluator.run_speculation(Optimization::AbsentValues, find_all) {
                 None => {}
                 Some(Err(fault)) if evaluator.is_recoverable(fault) => {}
                 Some(has_exception) => return Ok(!has_exception?),
             }
         }
-        let lazy_sets = self.sets.clone();
-        let has_exception = test_nested(evaluator, |evaluator| {
-            self.sets.clone_from(&lazy_sets);
-            let binding_count = self.force_sets(evaluator)?;
-            self.confirm_positions(evaluator, 0..binding_count, test)
-        });
-        Ok(!has_exception?)
+        Ok(!find_first(evaluator)?)
+    }
+
+    fn find_watched_register(&self, evaluator: &Evaluator) -> Option<Register> {
+        let mut registers = self.bounds.iter().map(|bound| bound.0);
+        registers.find(|&register| evaluator.asymmetries.is_watched(register))
+    }
+
+    /// Records an asymmetry if the body is an action, and `run` fails on one of the `binding_count` bindings of
+    /// permuted values. The sets must be forced.
+    pub fn watch_action(
+        &self,
+        evaluator: &mut Evaluator,
+        binding_count: usize,
+        run: &dyn Fn(&mut Evaluator) -> Fallible<()>,
+    ) -> Fallible<()> {
+        let Some(register) = self.find_watched_register(evaluator) else {
+            return Ok(());
+        };
+        let find_all = |it: &mut Evaluator| {
+            (0..binding_count).try_fold(false, |_, position| {
+                test_nested(it, |it| {
+                    run_branch(it, None, |it| self.bind_position(it, position, run))
+                })
+            })
+        };
+        (evaluator.watch_quantifier(register, &self.sets, &find_all, &|_| Ok(false))).map(drop)
     }
 
     /// Tests every binding of the bounds from `bound_index` on, and records a hit for each false one.

@@ -39,7 +39,7 @@ The old remark had three gaps besides `SetToSeq` and `ToString`. It ignored a `C
 precede it in another image (`{None, a}` against `{None, z}`), a `CHOOSE` over a large `SUBSET`, and a later candidate whose test fails.
 
 **Short circuits.** `\E p \in P : 1 \div x[p] = 1` is true in one state of an orbit and an evaluation error in another. So a quantifier
-over permuted values evaluates every element; see [hidden errors](hidden-errors.md).
+over permuted values that has a partial operator evaluates every element; see [hidden errors](hidden-errors.md).
 
 **Views.** If only the one assignment of a hidden variable, or `UNCHANGED`, mentions hidden variables, states with equal views are bisimilar. A second
 assignment, `v' \in S`, an argument and a subscript all count as reads. What remains is an [evaluation error in that assignment](hidden-errors.md).

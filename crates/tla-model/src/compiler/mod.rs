@@ -7,7 +7,7 @@ mod operators;
 mod subscripts;
 mod usages;
 
-use crate::code::order_sites::{OrderOperator, OrderSites};
+use crate::code::order_sites::{OrderOperator, OrderSites, has_partial_operator};
 use fleetcheck_tla::{
     Binder, Bound, Builtin, Diagnostic, Expr, ExprKind, Pattern, Result, Span, Specification,
     Symbol, is_builtin_source,
@@ -262,7 +262,8 @@ impl<'a> Compiler<'a> {
                     }
                 }
                 if matches!(binder, Binder::Forall | Binder::Exists) {
-                    for (register, set) in &bounds {
+                    let is_watched = !self.order_sites.is_closed && has_partial_operator(&body);
+                    for (register, set) in bounds.iter().filter(|_| is_watched) {
                         if !matches!(
                             remove_caches(set).kind,
                             NodeKind::Builtin(Builtin::Range, _)

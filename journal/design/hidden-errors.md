@@ -1,0 +1,50 @@
+# Evaluation errors that a reduction hides
+
+A model too large for the [bounded search](doubts.md) exited with 0 although the search without its `SYMMETRY` or `VIEW` has an evaluation error.
+
+## Quantifiers under a symmetry
+
+`\E p \in P : 1 \div x[p] = 1` stops at its first witness, and another state of the orbit has the elements in another order. If no element fails in the
+representative, none fails in an image, in any order. So a watched quantifier over a set with a moved element evaluates all of them. If only that fails, the
+result is that of TLC's order, with the doubt `symmetry`. This covers expressions, guards, constraints, `ENABLED`, and `\A` around primes. In a tree, each
+element is a branch of one nested condition, so paths do not multiply.
+
+| Option | Result |
+|---|---|
+| A static proof that the body cannot fail | It needs the types of all variables. Without them, every application may fail |
+| All elements only where a tree memoizes them | The doubt would depend on caches |
+| Watch every quantifier | Built, in the commit "Doubt errors that a quantifier skips or a hidden value decides". No public row that ran got a new doubt, but see the times |
+| **Watch those with `Assert`, `Head`, `Tail`, a variable divisor or a `CASE` without `OTHER`** | Chosen. A failing application stays a known issue |
+
+User seconds with every quantifier watched, on one thread of a loaded machine, development build, three alternating runs:
+
+| Specification | Before | Every quantifier |
+|---|--:|--:|
+| `MCKVsnap`, safety | 1.90, 1.78, 1.90 | 3.55, 3.43, 3.69 |
+| `MultiPaxos_MC_small` | 1.27, 1.34, 1.26 | 1.85, 1.90, 1.77 |
+| `FastPaxos`, safety | 4.55, 5.23, 5.28 | 6.19, 6.03, 6.21 |
+| Neon static, 21 levels | 3.68, 3.84, 3.74 | 3.89, 3.91, 3.79 |
+
+`MCKVsnap` searches all orders of its transactions for one serial execution, so its cost is the skipped elements themselves. A wrong guess: that the test for
+a moved element was the cost. Making it only after a witness changed nothing measurable.
+
+## A doubt must not depend on caches
+
+A filter over a set of flags tests absent elements, to read fewer flags. A `CHOOSE` with a tie only on such an element raised `symmetry`, if that evaluation
+was recorded. A new asymmetry now ends a speculation, as a new modelling mistake does, and the evaluation is repeated without it. The search for a tie had a budget,
+whose use depends on caches, and exceeding it was a doubt. It has none now: another state of the orbit asks for that evaluation. Too deep a recursion counts as a failure.
+
+## Hidden assignments
+
+A list of partial operators missed applications, type errors, and a visible failure behind a hidden condition. Adding applications to it would doubt every table of counters.
+Instead each hidden variable has a shape: integer, Boolean, set, sequence, function, or fixed keys with the shapes of their items. It is the least one that covers
+the initial values and every assignment. Two states with equal views then differ only in values of equal shapes. An operator may read a hidden value if its failure is
+decided by that shape and its visible operands, and a hidden condition may skip only what cannot fail. By induction on the expression, an assignment fails in both states or in neither.
+
+Visible variables have no shape, so `IF count < 3 THEN count + x ELSE 0` is a spurious doubt. Two failures are deliberately not counted, or every history and counter
+would be a doubt: incomparable elements or keys, and the overflow of a sum with a visible operand.
+
+The recursive sum had one unsound form: a function whose domain lacks the remainder after some choice. Its domain must now be a `SUBSET`. A prime on the chosen
+element would also be unsound, but is refused anyway.
+
+The random test of reductions has failing quantifiers and failing hidden assignments, and requires a doubt for each violation that they hide.

@@ -219,7 +219,8 @@ impl ClusterConfig {
     pub(crate) fn apply_revocations(&self, network: &Network) {
         let removed_nodes = self.get_removed_nodes().into_iter().flatten();
         let names = removed_nodes.map(|&id| Principal::SingleNode(id).format_name());
-        (network.revocations).revoke(names.chain(self.revoked_credentials.iter().cloned()));
+        (network.revocations)
+            .revoke_credentials(names.chain(self.revoked_credentials.iter().cloned()));
     }
 
     pub(crate) fn get_member_list(&self) -> MemberList {

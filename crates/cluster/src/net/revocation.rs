@@ -60,7 +60,7 @@ impl PeerCertificate {
 pub struct RevocationList(watch::Sender<BTreeSet<String>>);
 
 impl RevocationList {
-    pub fn revoke(&self, ids: impl IntoIterator<Item = String>) {
+    pub fn revoke_credentials(&self, ids: impl IntoIterator<Item = String>) {
         self.0.send_if_modified(|revoked| {
             let previous_count = revoked.len();
             revoked.extend(ids);

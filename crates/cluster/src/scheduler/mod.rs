@@ -97,7 +97,7 @@ async fn apply_token_revocations(log: Arc<LogMember>, revocations: RevocationLis
         .await)
         .map(|state| state.revoked_tokens.clone())
     {
-        revocations.revoke(tokens.iter().map(|&id| Principal::Token(id).format_name()));
+        revocations.revoke_credentials(tokens.iter().map(|&id| Principal::Token(id).format_name()));
         applied = tokens;
     }
 }

@@ -101,7 +101,8 @@ async fn run_session(
             driver.handle_input(|state, now| state.machine.handle_leader_message(now, message))
         }
         SessionMessage::LogStatus(status) => {
-            (driver.context.network.revocations).revoke(status.revoked_credentials.clone());
+            (driver.context.network.revocations)
+                .revoke_credentials(status.revoked_credentials.clone());
             driver.log_status.send_replace(Some(status));
         }
     };

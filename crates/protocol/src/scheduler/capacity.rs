@@ -40,7 +40,7 @@ fn add_margin(bytes: u64) -> u64 {
 
 impl Capacity {
     /// Whether this is better than `other` in any respect.
-    pub fn exceeds(&self, other: &Self) -> bool {
+    pub fn exceeds_capacity(&self, other: &Self) -> bool {
         let margin = other.token_worker_memory / MARGIN_DIVISOR;
         self.total_memory > other.total_memory.saturating_add(margin)
             || self.min_memory > add_margin(other.min_memory)

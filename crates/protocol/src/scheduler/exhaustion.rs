@@ -163,7 +163,7 @@ impl Exhaustion {
     ) -> Decision {
         alternatives.push((RetryCause::MoreCapacity, Allocation::default()));
         let is_better = |capacity: &Capacity| {
-            (self.insufficient_capacities.iter()).all(|other| capacity.exceeds(other))
+            (self.insufficient_capacities.iter()).all(|other| capacity.exceeds_capacity(other))
         };
         let better = alternatives.into_iter().find(|(_, allocation)| {
             (allocation.measure_capacity(context).as_ref()).is_some_and(is_better)

@@ -25,6 +25,17 @@ User seconds with every quantifier watched, on one thread of a loaded machine, d
 | `FastPaxos`, safety | 4.55, 5.23, 5.28 | 6.19, 6.03, 6.21 |
 | Neon static, 21 levels | 3.68, 3.84, 3.74 | 3.89, 3.91, 3.79 |
 
+With the chosen rule, in a second series:
+
+| Specification | Before | After |
+|---|--:|--:|
+| `MCKVsnap`, safety | 1.84, 1.36, 1.43 | 1.23, 1.65, 1.71 |
+| `MultiPaxos_MC_small` | 1.06, 1.13, 1.17 | 1.09, 1.10, 1.11 |
+| `FastPaxos`, safety | 3.71, 4.20, 3.90 | 4.50, 4.86, 4.47 |
+| Neon static, 21 levels | 3.20, 3.60, 3.18 | 3.38, 3.37, 3.19 |
+
+The difference on `FastPaxos` is unexplained. It has no watched quantifier, and two profiles of each version had 4,577 and 5,518 samples before, and 5,095 and 5,011 after.
+
 `MCKVsnap` searches all orders of its transactions for one serial execution, so its cost is the skipped elements themselves. A wrong guess: that the test for
 a moved element was the cost. Making it only after a witness changed nothing measurable.
 

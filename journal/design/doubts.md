@@ -97,7 +97,7 @@ Of 307 rows, with 12 s each:
 | `missing-key` | 1 | `ExceptOutsideDomain` tests that very case |
 
 Two rows with a `CHOOSE` among permuted values and the small Nano are settled. Eight others with a `SYMMETRY` or `VIEW` are confirmed without them. No row has a hidden violation.
-Three rules keep spurious doubts away, each with a test: `Init`, messages, and folds by a commutative operator. The usual recursive sum by `CHOOSE` is recognized by its form: if the term does not mention the remaining set, and the other arguments stay, the result is the sum of the terms in any order. `MapThenSumSet`, whose choice is an operator argument, and a maximum by a fold are still doubts.
+Three rules keep spurious doubts away, each with a test: `Init`, messages, and folds by a commutative operator. The usual recursive sum by `CHOOSE` is recognized by its form: if the term does not mention the remaining set, and the other arguments stay, the result is the sum of the terms in any order. So is a fold whose step returns one of the two integers that it compares, the accumulator and a term without it: that is a maximum or a minimum. `MapThenSumSet`, whose choice is an operator argument, is still a doubt.
 
 The random test has 150 specifications with both reductions. Each has the verdict of its unreduced search, and each hidden violation has a doubt. Twelve hide one, and the test fails if the analysis of views ignores the guards.
 

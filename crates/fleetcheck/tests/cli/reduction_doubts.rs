@@ -213,6 +213,33 @@ fn a_sum_whose_domain_may_lack_a_remainder_is_a_doubt() {
 }
 
 #[test]
+#[ignore = "needs the corpus in FLEETCHECK_SHARED"]
+fn a_conditional_fold_is_a_doubt_unless_it_is_a_maximum_or_a_minimum() {
+    let library = crate::tla_corpus::get_shared_directory("tla/tlaplus_CommunityModules");
+    for (step, has_doubt) in [
+        ("IF weight[n] > m THEN weight[n] ELSE m", false),
+        ("IF m <= weight[n] + 1 THEN m ELSE weight[n] + 1", false),
+        ("Larger(m, weight[n])", false),
+        ("IF weight[n] > m THEN weight[n] + 1 ELSE m", true),
+        ("IF weight[n] > m THEN weight[owner] ELSE m", true),
+        ("IF weight[n] - m > m THEN weight[n] - m ELSE m", true),
+    ] {
+        let body = format!(
+            r"INSTANCE FiniteSetsExt CONSTANT Nodes VARIABLES owner, ticks
+Swaps == Permutations(Nodes)  View == owner  Larger(a, b) == IF a > b THEN a ELSE b
+Init == owner \in Nodes /\ ticks = 0  Next == owner' \in Nodes /\ ticks' = ticks + 1
+weight == [n \in Nodes |-> IF n = owner THEN 2 ELSE 1]
+Safe == FoldSet(LAMBDA n, m : {step}, 0, Nodes) < 99"
+        );
+        let config =
+            "INIT Init NEXT Next INVARIANT Safe SYMMETRY Swaps VIEW View CONSTANT Nodes = {a, z}";
+        let options = format!("--allow symmetry --library {}", library.display());
+        let result = check_main(&create_sandbox(&body, config), &options, 0);
+        assert_eq!(result["doubts"].is_array(), has_doubt, "{step}");
+    }
+}
+
+#[test]
 fn a_quantified_property_is_a_doubt_only_over_an_asymmetric_set() {
     for (set, has_doubt) in [("Nodes", false), (r"{CHOOSE node \in Nodes : TRUE}", true)] {
         let body = format!(r"TRUE  Always == \A node \in {set} : [](owner = node \/ owner # node)");

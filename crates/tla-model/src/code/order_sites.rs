@@ -51,7 +51,7 @@ pub fn get_site_register(store: &Store, operand: &Code) -> Register {
 /// Whether a fold with the operator `body` has the same result for every order of its items: it ignores
 /// `item`, or combines `accumulator` with another value by a commutative and associative operator.
 pub fn is_commutative_fold(body: &Code, accumulator: Register, item: Register) -> bool {
-    use Builtin::{Add, And, Intersection, Multiply, Or, Union};
+    use Builtin::*;
     let is_accumulator =
         |code| matches!(remove_scopes(code).kind, NodeKind::Local(it) if it == accumulator);
     match &remove_scopes(body).kind {
@@ -62,7 +62,39 @@ pub fn is_commutative_fold(body: &Code, accumulator: Register, item: Register) -
         {
             true
         }
+        // A maximum or a minimum returns one of the two integers that it compares.
+        NodeKind::Builtin(If, operands)
+            if let NodeKind::Builtin(Less | LessEqual | Greater | GreaterEqual, compared) =
+                &remove_scopes(&operands[0]).kind
+                && let [Some(left), Some(right)] =
+                    [&compared[..], &operands[1..]].map(|pair| {
+                        let index = pair.iter().position(is_accumulator)?;
+                        Some(&pair[1 - index])
+                    })
+                && is_same_term(left, right)
+                && !may_read_register(left, accumulator) =>
+        {
+            true
+        }
         _ => !may_read_register(body, item),
+    }
+}
+
+/// Whether two expressions of one scope have equal values. It may miss that they do.
+fn is_same_term(left: &Code, right: &Code) -> bool {
+    let (left, right) = (remove_scopes(left), remove_scopes(right));
+    match (&left.kind, &right.kind) {
+        _ if std::ptr::eq(&**left, &**right) => true,
+        (NodeKind::Constant(left), NodeKind::Constant(right)) => left == right,
+        (NodeKind::Local(left), NodeKind::Local(right))
+        | (NodeKind::Variable(left), NodeKind::Variable(right)) => left == right,
+        (NodeKind::Builtin(left, left_operands), NodeKind::Builtin(right, right_operands)) => {
+            left == right
+                && left_operands.len() == right_operands.len()
+                && (left_operands.iter().zip(right_operands))
+                    .all(|(left, right)| grow_stack(|| is_same_term(left, right)))
+        }
+        _ => false,
     }
 }
 

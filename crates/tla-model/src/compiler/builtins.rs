@@ -4,7 +4,7 @@ use fleetcheck_tla::{Builtin, Expr, ExprKind, Result};
 use itertools::Itertools;
 
 use super::Compiler;
-use super::environment::{Binding, Context, Entries, Environment, Operator};
+use super::environment::{CompilationContext, CompiledBinding, Entries, Environment, Operator};
 use super::operators::{compile_domain, find_recursive_bounds};
 use super::subscripts::{create_changed, create_possible_change, create_unchanged};
 use crate::code::nodes::{create_builtin, create_node, finish_node, remove_caches};
@@ -16,7 +16,7 @@ pub(super) fn compile_builtin<'a>(
     builtin: Builtin,
     operands: &'a [Expr],
     environment: &Environment<'a>,
-    context: Context,
+    context: CompilationContext,
 ) -> Result<NodeKind> {
     if let Builtin::SelectSeq | Builtin::SortSeq | Builtin::FoldLeft = builtin {
         let (operator, others) = match builtin {
@@ -32,7 +32,7 @@ pub(super) fn compile_builtin<'a>(
         let bindings = (operator.parameters.iter().zip(&registers)).map(|(&local, &register)| {
             (
                 local,
-                Binding::Value(create_node(NodeKind::Local(register))),
+                CompiledBinding::Value(create_node(NodeKind::Local(register))),
             )
         });
         let inner = environment.add_scope(Entries::Bindings(bindings.collect()));
@@ -74,13 +74,13 @@ pub(super) fn compile_action_builtin<'a>(
     compiler: &mut Compiler<'a>,
     expression: &'a Expr,
     environment: &Environment<'a>,
-    context: Context,
+    context: CompilationContext,
 ) -> Result<Option<Code>> {
     use Builtin::*;
     let ExprKind::Builtin(builtin, operands) = &expression.kind else {
         return Ok(None);
     };
-    let primed = Context {
+    let primed = CompilationContext {
         is_primed: true,
         ..context
     };
@@ -102,7 +102,7 @@ pub(super) fn compile_action_builtin<'a>(
         }
         Prime => compile(
             0,
-            Context {
+            CompilationContext {
                 is_prime_operand: true,
                 ..primed
             },
@@ -137,9 +137,9 @@ pub(super) fn compile_action_builtin<'a>(
         }
         Compose => {
             let mut compile_operand = |index: usize| -> Result<Code> {
-                let step_id = (last_step_id + 1 + index) << Context::DEPTH_BITS;
+                let step_id = (last_step_id + 1 + index) << CompilationContext::DEPTH_BITS;
                 let (context, first_register) = (
-                    Context { step_id, ..context },
+                    CompilationContext { step_id, ..context },
                     compiler.routines.register_count,
                 );
                 let code = compiler.compile_expression(&operands[index], environment, context)?;
@@ -191,9 +191,9 @@ fn compile_step<'a>(
     compiler: &mut Compiler<'a>,
     operands: &'a [Expr],
     environment: &Environment<'a>,
-    context: Context,
+    context: CompilationContext,
 ) -> Result<[Code; 3]> {
-    let primed = Context {
+    let primed = CompilationContext {
         is_primed: true,
         ..context
     };
@@ -210,8 +210,8 @@ pub(super) fn create_test(condition: Code) -> Code {
 }
 
 /// Operands of `ENABLED` at one depth share their code, since their evaluations never overlap.
-fn get_enabled_context(context: Context, operands: &[Expr]) -> Context {
-    Context {
+fn get_enabled_context(context: CompilationContext, operands: &[Expr]) -> CompilationContext {
+    CompilationContext {
         step_id: context.step_id + 1,
         instance: operands.get(1).map(Expr::get_index),
         ..context

@@ -5,7 +5,7 @@ use std::ops::BitOrAssign;
 use fleetcheck_tla::{Builtin, Definition, Expr, ExprKind, LocalId};
 use rustc_hash::FxHashSet;
 
-use super::environment::{Binding, Operator};
+use super::environment::{CompiledBinding, Operator};
 use crate::fault::grow_stack;
 
 /// An upper bound.
@@ -56,11 +56,11 @@ impl DependencyTable {
             result |= self.analyze_expression(operator.body, &mut |local| {
                 let mut dependencies = Dependencies::default();
                 match operator.environment.search_binding(local) {
-                    Some(Binding::Operator(callee, _)) => pending.push(callee),
-                    Some(Binding::Parameter(code, _)) => {
+                    Some(CompiledBinding::Operator(callee, _)) => pending.push(callee),
+                    Some(CompiledBinding::Parameter(code, _)) => {
                         dependencies.has_primes = code.facts.has_primes
                     }
-                    Some(Binding::Value(_)) | None => {}
+                    Some(CompiledBinding::Value(_)) | None => {}
                 }
                 dependencies
             });

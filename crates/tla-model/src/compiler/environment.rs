@@ -10,7 +10,7 @@ use crate::code::{Code, Register};
 
 /// How variables and primes are read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Context {
+pub struct CompilationContext {
     /// Variables denote their primed values.
     pub is_primed: bool,
     /// The expression gives the value of the operand of a prime, so it assigns no variable.
@@ -21,7 +21,7 @@ pub struct Context {
     pub instance: Option<usize>,
 }
 
-impl Context {
+impl CompilationContext {
     /// The low bits of `step_id`, which count the enclosing `ENABLED` operators.
     pub const DEPTH_BITS: u32 = 16;
 }
@@ -61,7 +61,7 @@ impl<'a> Operator<'a> {
 
     /// Returns the environment of the body, in which `arguments` are passed by name.
     pub fn bind_arguments(&self, arguments: impl Iterator<Item = Self>) -> Environment<'a> {
-        let arguments = arguments.map(|argument| Binding::Operator(argument, None));
+        let arguments = arguments.map(|argument| CompiledBinding::Operator(argument, None));
         let bindings = self.parameters.iter().copied().zip(arguments).collect();
         self.environment.add_scope(Entries::Bindings(bindings))
     }
@@ -73,7 +73,7 @@ impl<'a> Operator<'a> {
             && arguments.len() == self.parameters.len()
             && arguments.iter().zip(self.parameters).all(is_parameter)
             && !self.parameters.contains(local)
-            && let Binding::Operator(operator, _) = self.environment.find_binding(*local)
+            && let CompiledBinding::Operator(operator, _) = self.environment.find_binding(*local)
         {
             return operator.normalize_lambda();
         }
@@ -108,17 +108,17 @@ fn list_locals(expression: &Expr, locals: &mut Vec<LocalId>) {
 }
 
 #[derive(Clone)]
-pub enum Binding<'a> {
+pub enum CompiledBinding<'a> {
     /// A bound variable.
     Value(Code),
     /// A parameter that was passed by value in the given context.
-    Parameter(Code, Context),
+    Parameter(Code, CompilationContext),
     /// An argument or a `LET` definition, and the scope that holds its compiled forms.
     Operator(Operator<'a>, Option<Rc<Scope<'a>>>),
 }
 
 pub enum Entries<'a> {
-    Bindings(Vec<(LocalId, Binding<'a>)>),
+    Bindings(Vec<(LocalId, CompiledBinding<'a>)>),
     Definitions(&'a [(LocalId, Definition)]),
 }
 
@@ -131,7 +131,7 @@ pub struct Scope<'a> {
 /// The operators without parameters that have been used, by the address of their body.
 #[derive(Default)]
 pub struct DeferredExpressions {
-    pub codes: FxHashMap<(usize, Context), Code>,
+    pub codes: FxHashMap<(usize, CompilationContext), Code>,
     pub registers: Vec<Register>,
 }
 
@@ -165,11 +165,11 @@ impl<'a> Environment<'a> {
         })
     }
 
-    pub fn find_binding(&self, local: LocalId) -> Binding<'a> {
+    pub fn find_binding(&self, local: LocalId) -> CompiledBinding<'a> {
         (self.search_binding(local)).expect("the resolver binds every local")
     }
 
-    pub fn search_binding(&self, local: LocalId) -> Option<Binding<'a>> {
+    pub fn search_binding(&self, local: LocalId) -> Option<CompiledBinding<'a>> {
         let mut environment = self;
         loop {
             let scope = environment.0.as_ref()?;
@@ -179,14 +179,14 @@ impl<'a> Environment<'a> {
             };
             let operator = match &scope.entries {
                 Entries::Bindings(bindings) => match &bindings[index].1 {
-                    Binding::Operator(operator, _) => operator.clone(),
+                    CompiledBinding::Operator(operator, _) => operator.clone(),
                     binding => return Some(binding.clone()),
                 },
                 Entries::Definitions(definitions) => {
                     Operator::from_definition(&definitions[index].1, environment.clone())
                 }
             };
-            return Some(Binding::Operator(operator, Some(Rc::clone(scope))));
+            return Some(CompiledBinding::Operator(operator, Some(Rc::clone(scope))));
         }
     }
 }

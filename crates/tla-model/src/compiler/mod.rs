@@ -21,7 +21,7 @@ use crate::code::{Code, Facts, NodeKind, Register, Routines, Update};
 use crate::fault::grow_stack;
 use crate::value::{Kind, Store, Value, import_value};
 use dependencies::DependencyTable;
-use environment::{Binding, Context, Entries, Environment};
+use environment::{CompilationContext, CompiledBinding, Entries, Environment};
 use operators::OperatorTable;
 use usages::UsageTable;
 
@@ -80,14 +80,18 @@ impl<'a> Compiler<'a> {
     }
 
     pub fn compile_formula(&mut self, formula: &'a Expr) -> Result<Code> {
-        self.compile_expression(formula, &Environment::default(), Context::default())
+        self.compile_expression(
+            formula,
+            &Environment::default(),
+            CompilationContext::default(),
+        )
     }
 
     /// Compiles `formula'`, which turns an initial predicate into an action.
     pub fn compile_primed_formula(&mut self, formula: &'a Expr) -> Result<Code> {
-        let context = Context {
+        let context = CompilationContext {
             is_primed: true,
-            ..Context::default()
+            ..CompilationContext::default()
         };
         self.compile_expression(formula, &Environment::default(), context)
     }
@@ -96,9 +100,9 @@ impl<'a> Compiler<'a> {
     /// `formula'`, it supports `ENABLED`: the successor becomes the intermediate state of a composition.
     pub fn compile_successor_test(&mut self, formula: &'a Expr) -> Result<Code> {
         self.last_step_id += 1;
-        let context = Context {
-            step_id: self.last_step_id << Context::DEPTH_BITS,
-            ..Context::default()
+        let context = CompilationContext {
+            step_id: self.last_step_id << CompilationContext::DEPTH_BITS,
+            ..CompilationContext::default()
         };
         let predicate = self.compile_expression(formula, &Environment::default(), context)?;
         let registers = (0..self.routines.variable_count)
@@ -144,7 +148,7 @@ impl<'a> Compiler<'a> {
         &mut self,
         list: &'a [Expr],
         environment: &Environment<'a>,
-        context: Context,
+        context: CompilationContext,
     ) -> Result<Vec<Code>> {
         (list.iter())
             .map(|item| self.compile_expression(item, environment, context))
@@ -155,7 +159,7 @@ impl<'a> Compiler<'a> {
         &mut self,
         expression: &'a Expr,
         environment: &Environment<'a>,
-        context: Context,
+        context: CompilationContext,
     ) -> Result<Code> {
         self.node_count += 1;
         if self.node_count > MAX_NODE_COUNT {
@@ -180,10 +184,10 @@ impl<'a> Compiler<'a> {
         &mut self,
         expression: &'a Expr,
         environment: &Environment<'a>,
-        context: Context,
+        context: CompilationContext,
     ) -> Result<Code> {
         use Builtin::{And, Apply, Equal, If, Implies, In, MappedVariable, Or, SubsetEq, Tuple};
-        let inner = Context {
+        let inner = CompilationContext {
             is_prime_operand: false,
             ..context
         };
@@ -208,7 +212,7 @@ impl<'a> Compiler<'a> {
         &mut self,
         expression: &'a Expr,
         environment: &Environment<'a>,
-        context: Context,
+        context: CompilationContext,
     ) -> Result<Code> {
         let first_register = self.routines.register_count;
         let kind = match &expression.kind {
@@ -292,8 +296,10 @@ impl<'a> Compiler<'a> {
                 let function = self.compile_expression(function, environment, context)?;
                 let compile_update = |update: &'a fleetcheck_tla::Update| {
                     let old_value = self.add_register();
-                    let binding =
-                        Binding::Parameter(create_node(NodeKind::Local(old_value)), context);
+                    let binding = CompiledBinding::Parameter(
+                        create_node(NodeKind::Local(old_value)),
+                        context,
+                    );
                     let inner =
                         environment.add_scope(Entries::Bindings(vec![(update.old_value, binding)]));
                     Ok(Update {
@@ -322,7 +328,7 @@ impl<'a> Compiler<'a> {
         &mut self,
         body: &'a Expr,
         environment: &Environment<'a>,
-        context: Context,
+        context: CompilationContext,
     ) -> Result<Code> {
         let body = self.compile_expression(body, environment, context)?;
         let registers = environment.list_registers();
@@ -337,7 +343,7 @@ impl<'a> Compiler<'a> {
         &mut self,
         fields: &'a [(Symbol, Expr)],
         environment: &Environment<'a>,
-        context: Context,
+        context: CompilationContext,
     ) -> Result<(Value, Vec<Code>)> {
         let fields = fields.iter().sorted_by_key(|field| &field.0).collect_vec();
         let start = self.store.stack.len();
@@ -356,7 +362,7 @@ impl<'a> Compiler<'a> {
         &mut self,
         bounds: &'a [Bound],
         environment: &Environment<'a>,
-        context: Context,
+        context: CompilationContext,
     ) -> Result<(Vec<(Register, Code)>, Environment<'a>)> {
         let registers = bounds.iter().map(|_| self.add_register()).collect_vec();
         let inner = self.bind_patterns(bounds, &registers, environment);
@@ -404,13 +410,13 @@ impl<'a> Compiler<'a> {
         for (bound, &register) in bounds.iter().zip(registers) {
             let element = create_node(NodeKind::Local(register));
             match &bound.pattern {
-                Pattern::Name(local) => bindings.push((*local, Binding::Value(element))),
+                Pattern::Name(local) => bindings.push((*local, CompiledBinding::Value(element))),
                 Pattern::Tuple(locals) => {
                     bindings.extend(locals.iter().zip(1..).map(|(&local, index)| {
                         let index = create_constant(self.store.create_integer(index));
                         (
                             local,
-                            Binding::Value(create_builtin(
+                            CompiledBinding::Value(create_builtin(
                                 Builtin::Apply,
                                 [element.clone(), index],
                             )),

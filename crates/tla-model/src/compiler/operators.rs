@@ -10,7 +10,9 @@ use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Compiler;
-use super::environment::{Binding, Context, DeferredExpressions, Entries, Environment, Operator};
+use super::environment::{
+    CompilationContext, CompiledBinding, DeferredExpressions, Entries, Environment, Operator,
+};
 use super::usages::Usage;
 use crate::code::nodes::{
     create_cached, create_constant, create_node, finish_node, may_be_infinite,
@@ -30,7 +32,7 @@ const PRIMING_INLINING_BUDGET: usize = 1_000_000;
 
 /// The identities of an operator and of its operator arguments, and whether each of its other
 /// arguments has primes and is passed by name.
-type Signature = (Vec<(usize, usize)>, Vec<ArgumentKind>, Context);
+type Signature = (Vec<(usize, usize)>, Vec<ArgumentKind>, CompilationContext);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct ArgumentKind {
@@ -77,7 +79,7 @@ pub(super) fn compile_reference<'a>(
     compiler: &mut Compiler<'a>,
     expression: &'a Expr,
     environment: &Environment<'a>,
-    context: Context,
+    context: CompilationContext,
 ) -> Result<Code> {
     let definitions = compiler.operators.definitions.clone();
     let (operator, arguments, scope) = match &expression.kind {
@@ -90,13 +92,13 @@ pub(super) fn compile_reference<'a>(
             )
         }
         ExprKind::Local(local, arguments) => match environment.find_binding(*local) {
-            Binding::Parameter(_, origin) if origin.is_primed != context.is_primed => {
+            CompiledBinding::Parameter(_, origin) if origin.is_primed != context.is_primed => {
                 return Ok(compiler.create_unsupported(
                     expression,
                     "a prime on @ or on a parameter of a recursive operator",
                 ));
             }
-            Binding::Parameter(code, origin)
+            CompiledBinding::Parameter(code, origin)
                 if code.facts.has_primes
                     && origin.instance != context.instance
                     && compiler
@@ -108,8 +110,8 @@ pub(super) fn compile_reference<'a>(
                     "ENABLED of a parameter of a recursive operator in an instance that substitutes variables",
                 ));
             }
-            Binding::Value(code) | Binding::Parameter(code, _) => return Ok(code),
-            Binding::Operator(operator, scope) => (operator, arguments, scope),
+            CompiledBinding::Value(code) | CompiledBinding::Parameter(code, _) => return Ok(code),
+            CompiledBinding::Operator(operator, scope) => (operator, arguments, scope),
         },
         _ => unreachable!("the expression is a reference"),
     };
@@ -166,7 +168,8 @@ pub(super) fn find_recursive_bounds<'a>(
         ),
         ExprKind::Local(local, arguments)
             if arguments.is_empty()
-                && let Binding::Operator(operator, _) = environment.find_binding(*local) =>
+                && let CompiledBinding::Operator(operator, _) =
+                    environment.find_binding(*local) =>
         {
             operator
         }
@@ -192,7 +195,7 @@ fn is_call_preferred<'a>(
     compiler: &mut Compiler<'a>,
     expression: &'a Expr,
     environment: &Environment<'a>,
-    context: Context,
+    context: CompilationContext,
 ) -> Result<bool> {
     let ExprKind::Call(definition, arguments) = &expression.kind else {
         return Ok(false);
@@ -245,7 +248,7 @@ fn expands_to_variable<'a>(
             )
         }
         ExprKind::Local(local, arguments)
-            if let Binding::Operator(operator, _) = environment.find_binding(*local) =>
+            if let CompiledBinding::Operator(operator, _) = environment.find_binding(*local) =>
         {
             (operator, arguments)
         }
@@ -266,7 +269,7 @@ fn compile_deferred<'a>(
     compiler: &mut Compiler<'a>,
     operator: &Operator<'a>,
     deferred: &RefCell<DeferredExpressions>,
-    context: Context,
+    context: CompilationContext,
 ) -> Result<Code> {
     let key = (operator.get_identity().0, context);
     if let Some(code) = deferred.borrow().codes.get(&key) {
@@ -295,7 +298,7 @@ fn compile_call<'a>(
     compiler: &mut Compiler<'a>,
     operator: Operator<'a>,
     arguments: Vec<Operator<'a>>,
-    context: Context,
+    context: CompilationContext,
 ) -> Result<Code> {
     let first_register = compiler.routines.register_count;
     if let (ExprKind::Binder(Binder::Function, bounds, body), []) =
@@ -370,12 +373,12 @@ fn compile_call<'a>(
                         ..Facts::CONSTANT
                     };
                     let kind = NodeKind::Local(compiler.add_register());
-                    Binding::Parameter(
+                    CompiledBinding::Parameter(
                         finish_node(&mut compiler.routines, kind, usize::MAX, facts),
                         context,
                     )
                 }
-                _ => Binding::Operator(argument.clone(), None),
+                _ => CompiledBinding::Operator(argument.clone(), None),
             };
             let bindings = operator
                 .parameters
@@ -402,7 +405,7 @@ fn compile_argument<'a>(
     compiler: &mut Compiler<'a>,
     argument: &Operator<'a>,
     usage: Usage,
-    context: Context,
+    context: CompilationContext,
 ) -> Result<(Code, ArgumentKind)> {
     let mut code = compiler.compile_expression(argument.body, &argument.environment, context)?;
     // A variable that an instance replaces by a constant has a prime only under its `ENABLED`.
@@ -420,8 +423,8 @@ fn compile_argument<'a>(
     if is_passed_by_name {
         // The code shares no deferred value with the caller, and may run under `ENABLED`.
         compiler.last_step_id += 1;
-        let step_id = (compiler.last_step_id << Context::DEPTH_BITS) + 1;
-        let context = Context { step_id, ..context };
+        let step_id = (compiler.last_step_id << CompilationContext::DEPTH_BITS) + 1;
+        let context = CompilationContext { step_id, ..context };
         code = compiler.compile_expression(argument.body, &argument.environment, context)?;
     }
     Ok((
@@ -440,7 +443,7 @@ fn specialize_function<'a>(
     compiler: &mut Compiler<'a>,
     operators: Vec<Operator<'a>>,
     kinds: Vec<ArgumentKind>,
-    context: Context,
+    context: CompilationContext,
     compile_body: impl FnOnce(&mut Compiler<'a>) -> Result<Code>,
 ) -> Result<(usize, Facts)> {
     let action_parameters = kinds.iter().positions(|it| it.is_action).collect();

@@ -71,7 +71,7 @@ impl Asymmetries {
     }
 
     /// Returns the elements of `set` that a permutation may move to the other side of `chosen`.
-    pub fn list_rivals(&self, store: &mut Store, set: Value, chosen: Value) -> Value {
+    pub fn list_swappable_elements(&self, store: &mut Store, set: Value, chosen: Value) -> Value {
         let is_chosen_fixed = self.group.fixes_value(store, chosen);
         let mut rivals = store.get_items(set).to_vec();
         rivals

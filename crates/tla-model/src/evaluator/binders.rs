@@ -95,7 +95,7 @@ fn may_have_tie(
     test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
 ) -> Fallible<bool> {
     let (asymmetries, store) = (&evaluator.asymmetries, evaluator.reader.get_store());
-    let rivals = asymmetries.list_rivals(store, set, chosen);
+    let rivals = asymmetries.list_swappable_elements(store, set, chosen);
     if rivals == Value::EMPTY_SET {
         return Ok(false);
     }

@@ -205,12 +205,12 @@ impl Evaluator {
         {
             return Err(Fault::Stopped);
         }
-        self.check_stop_flag()
+        self.check_cancellation()
     }
 
     /// Runs before every node, because a single node can take long.
     #[inline(always)]
-    fn check_stop_flag(&mut self) -> Fallible<()> {
+    fn check_cancellation(&mut self) -> Fallible<()> {
         if self.stop.is_cancelled() {
             self.was_stopped = true;
             return Err(Fault::Stopped);
@@ -224,7 +224,7 @@ impl Evaluator {
         operation: impl FnOnce(&mut Store, &CancellationToken) -> Fallible<Value>,
     ) -> Fallible<Value> {
         let result = operation(self.reader.get_store(), &self.stop);
-        self.check_stop_flag().and(result)
+        self.check_cancellation().and(result)
     }
 
     /// Returns 0 if `set` is no set.
@@ -332,7 +332,7 @@ impl Evaluator {
                     self.next_growth_check = self.step_count + GROWTH_INTERVAL;
                     self.reader.get_store().grow_large_table(&self.stop);
                 }
-                self.check_stop_flag()?;
+                self.check_cancellation()?;
                 let stack_length = self.get_store().stack.len();
                 let result = (node.handler)(self, node);
                 debug_assert!(

@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use fleetcheck_model::{Expander, Expansion, Fairness, Instance, Model, Outcome, PropertyKind};
 use fleetcheck_tla::{
-    Binder, Builtin, Diagnostic, Expr, ExprKind, Interpreter, Named, Specification, State, Symbol,
-    Value, load_files,
+    Builtin, Diagnostic, Expr, ExprKind, Interpreter, Named, Specification, State, Symbol, Value,
+    load_files,
 };
 use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specification};
 use itertools::Itertools;
@@ -319,17 +319,16 @@ impl Reference<'_> {
     /// A state and its images under the symmetry have one key.
     fn compare_encoding(&self, lowered: &LoweredSpecification, key: &[u64], state: &State) {
         assert!(lowered.encode_state(state).unwrap().starts_with(key));
-        // Under a view, the key also holds the value of the invariants, which a `CHOOSE` makes asymmetric.
+        // Under a view, the key also holds the value of the invariants that read hidden variables, which may be asymmetric.
         let specification = self.specification;
-        let invariants = specification.invariants.iter().map(|it| &it.formula);
-        let is_choice = |node: &Expr| matches!(node.kind, ExprKind::Binder(Binder::Choose, ..));
-        if specification.view.is_some()
-            && specification
-                .find_used_node(invariants, is_choice)
-                .is_some()
-        {
-            return;
-        }
+        let hidden_invariants = specification.list_hidden_invariants();
+        let evaluate_invariants = |state: &State| {
+            let invariants = hidden_invariants
+                .iter()
+                .map(|&index| &specification.invariants[index]);
+            Vec::from_iter(invariants.map(|it| self.evaluate_formula(&it.formula, state, None)))
+        };
+        let invariant_values = evaluate_invariants(state);
         for permutation in &specification.symmetry {
             let rename =
                 |name| match permutation.apply_function(&Value::Model(Symbol::clone(&name))) {
@@ -340,7 +339,9 @@ impl Reference<'_> {
                 .iter()
                 .map(|value| value.rename_model_values(&rename))
                 .collect();
-            assert!(lowered.encode_state(&image).unwrap().starts_with(key));
+            if evaluate_invariants(&image) == invariant_values {
+                assert!(lowered.encode_state(&image).unwrap().starts_with(key));
+            }
         }
     }
 }

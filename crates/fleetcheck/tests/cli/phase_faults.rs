@@ -51,7 +51,8 @@ fn check_faults(
         let hits = cluster.wait_for_hits(live_count);
         for node in victims.iter().map(|&index| cluster.workers[index]) {
             assert!(hits.contains_key(&cluster.nodes[node].pid));
-            cluster.kill_node(node);
+            // The survivors could pass the next breakpoint while `kill_node` waits for the port to close.
+            cluster.signal_node(node, Signal::KILL);
         }
         live_count -= victims.len();
     }
@@ -199,6 +200,7 @@ fn killing_the_busy_worker_in_the_default_configuration_changes_nothing() {
         ] {
             assert_eq!(result[field], expected[field], "{field}");
         }
-        assert_eq!(cluster.list_evictions().len(), 2);
+        let evictions = cluster.list_evictions();
+        assert_eq!(evictions.len(), 2, "{evictions:?}");
     }
 }

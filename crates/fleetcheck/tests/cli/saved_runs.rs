@@ -103,7 +103,8 @@ fn interrupted_run_is_incomplete_and_resumes() {
 #[test]
 fn interrupted_local_cluster_resumes_on_the_same_nodes() {
     // Workers save no checkpoint when they are interrupted, so only periodic ones can be resumed.
-    let levels = format!("{SMALL} {EVERY_LEVEL} --search levels --full-width --space");
+    let width = "--full-width --keep-slow-workers";
+    let levels = format!("{SMALL} {EVERY_LEVEL} --search levels {width} --space");
     for (options, step, member_count) in [
         (format!("{levels} flat"), ("flat", 10), 2),
         (format!("{levels} sets"), ("sets", 10), 2),

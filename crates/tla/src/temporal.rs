@@ -95,7 +95,7 @@ impl<'a> Decomposer<'a> {
                 {
                     return Err(self.specification.refuse_conjunct(span));
                 }
-                let mut formula = self.convert_formula(conjunct)?;
+                let mut formula = self.convert_formula(conjunct, false)?;
                 if !formula.is_liveness_condition() {
                     return Err(self.specification.refuse_conjunct(span));
                 }
@@ -137,7 +137,7 @@ impl<'a> Decomposer<'a> {
                     parts.actions.push(it);
                 }
                 _ => {
-                    let mut formula = self.convert_formula(conjunct)?;
+                    let mut formula = self.convert_formula(conjunct, true)?;
                     self.remove_unused_operands(&mut formula);
                     parts.temporal.push(formula);
                 }
@@ -254,18 +254,19 @@ impl<'a> Decomposer<'a> {
         instances.collect()
     }
 
-    fn convert_formula(&mut self, formula: Expr) -> Result<Temporal> {
+    /// `is_claim` tells that `formula` is part of a property, and within no negation or premise.
+    fn convert_formula(&mut self, formula: Expr, is_claim: bool) -> Result<Temporal> {
         self.depth += 1;
         if self.depth > NESTING_LIMIT {
             let feature = format!("a temporal formula of more than {NESTING_LIMIT} levels");
             return Err(Diagnostic::unsupported(formula.span, feature));
         }
-        let result = grow_stack(|| self.convert_operator(formula));
+        let result = grow_stack(|| self.convert_operator(formula, is_claim));
         self.depth -= 1;
         result
     }
 
-    fn convert_operator(&mut self, formula: Expr) -> Result<Temporal> {
+    fn convert_operator(&mut self, formula: Expr, is_claim: bool) -> Result<Temporal> {
         use Temporal::{Action, Always, And, Eventually, Not, Or, State};
         let mut formula = self.unfold_formula(formula, Level::Temporal)?;
         let unsupported = Diagnostic::unsupported(formula.span, "this form of temporal formula");
@@ -303,9 +304,18 @@ impl<'a> Decomposer<'a> {
                 _ => {}
             }
         }
-        let operands = operands.into_iter().map(|it| self.convert_formula(it));
+        let operands = operands.into_iter().enumerate().map(|(index, operand)| {
+            let is_negated = match builtin {
+                Builtin::Not | Builtin::Equivalent => true,
+                Builtin::Implies | Builtin::LeadsTo | Builtin::If => index == 0,
+                _ => false,
+            };
+            self.convert_formula(operand, is_claim && !is_negated)
+        });
         let mut operands: Vec<_> = operands.try_collect()?;
-        guard_operands(builtin, &mut operands, &self.specification.definitions);
+        if is_claim {
+            guard_operands(builtin, &mut operands, &self.specification.definitions);
+        }
         let get = |index: usize| operands[index].clone();
         let imply = |premise: Temporal, conclusion| Or(vec![Not(premise.into()), conclusion]);
         Ok(match builtin {

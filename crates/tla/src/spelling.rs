@@ -14,9 +14,19 @@ pub(crate) fn is_similar_name(first: &str, second: &str) -> bool {
     }
 }
 
-/// Whether `word` may be a misspelling of `name`, and is not just numbered differently.
+/// Whether `word` may be a misspelling of `name`, and is neither just numbered differently nor its opposite.
 pub(crate) fn is_misspelling(word: &str, name: &str) -> bool {
     let [word_stem, name_stem] =
         [word, name].map(|it| it.replace(|it: char| it.is_ascii_digit(), ""));
-    word_stem != name_stem && is_similar_name(word, name)
+    let is_opposite = is_negation(word, name) || is_negation(name, word);
+    word_stem != name_stem && !is_opposite && is_similar_name(word, name)
+}
+
+/// As `unordered` is of `ordered`, and `async` of `sync`.
+fn is_negation(word: &str, positive: &str) -> bool {
+    let positive = positive.to_lowercase();
+    match word.to_lowercase().strip_suffix(&positive) {
+        Some("a") => positive.starts_with("sy"),
+        prefix => matches!(prefix, Some("un" | "in" | "no")),
+    }
 }

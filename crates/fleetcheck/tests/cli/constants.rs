@@ -237,6 +237,40 @@ fn a_value_that_narrowly_misses_a_compared_string_is_a_doubt() {
 }
 
 #[test]
+fn an_unquoted_word_is_a_doubt_also_if_a_variable_holds_it() {
+    for (stored, condition, expected_exit_code) in [
+        ("f", r#"x = "crash""#, 2),
+        (r#""crash""#, r"x \in Faults", 2),
+        ("[kind |-> f]", r#"x.kind = "crash""#, 2),
+        ("[[kind |-> 0] EXCEPT !.kind = f]", r#"x.kind = "crash""#, 2),
+        (r"[i \in {1} |-> f]", r#"x[1] = "crash""#, 2),
+        ("Append(<<>>, f)", r#"Head(x) = "crash""#, 2),
+        ("{<<f, f>>}", r#"\E <<a, b>> \in x : a = "crash""#, 2),
+        (
+            r#"[kind |-> "drop", sender |-> f]"#,
+            r#"x.kind = "crash""#,
+            0,
+        ),
+        (
+            r#"[g \in Faults |-> "drop"]"#,
+            r#"\E g \in Faults : x[g] = "crash""#,
+            0,
+        ),
+    ] {
+        let body = format!(
+            r"CONSTANT Faults VARIABLE x INSTANCE Sequences
+            Init == \E f \in Faults : x = {stored} Next == UNCHANGED x Holds == ~({condition})"
+        );
+        let sandbox = create_sandbox(&body, &format!("{BEHAVIOR} CONSTANT Faults = {{crash}}"));
+        let output = sandbox.run_command("check Main.tla", expected_exit_code);
+        let has_doubt = output
+            .stderr
+            .contains(r#"compared with the string "crash""#);
+        assert_eq!(has_doubt, expected_exit_code == 2, "{output:?}");
+    }
+}
+
+#[test]
 fn a_value_that_cannot_equal_what_it_was_meant_to_is_a_doubt() {
     let (nodes, is_bad) = ("Nodes = {r1, r2}", r"\E n \in Nodes : n \in A");
     let is_leader = r"\E n \in Nodes : n = A";
@@ -275,6 +309,8 @@ fn a_value_that_cannot_equal_what_it_was_meant_to_is_a_doubt() {
         ("A = {r1}", is_bad, "'A={}'", false),
         (r#"A = {"crash"}"#, r#""drop" \in A"#, "", false),
         ("A = 2", "A = 3", "", false),
+        (r#"A = "sync""#, r#"A = "async""#, "", false),
+        (r#"A = "unordered""#, r#"A = "ordered""#, "", false),
     ] {
         let body = format!(
             r"CONSTANTS A, Nodes VARIABLE x Cost == [crash |-> 1, drop |-> 2] Is(mode) == A = mode

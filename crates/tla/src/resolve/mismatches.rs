@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use super::comparisons::{Uses, analyze_uses, collect_scalars};
+use super::comparisons::{Uses, analyze_uses, collect_scalars, list_unquoted_words};
 use super::overrides::AppliedOverride;
 use crate::config::{Override, Replacement};
 use crate::spelling::is_misspelling;
@@ -62,9 +62,8 @@ impl<'a> ValueChecker<'a> {
         let values = HashMap::from_iter(
             (winners.iter()).filter_map(|(&id, entry)| Some((id, get_value(entry)?))),
         );
-        let entries = values.keys().copied().collect();
         Self {
-            uses: analyze_uses(&specification.definitions, used_ids, &entries),
+            uses: analyze_uses(&specification.definitions, used_ids, &values),
             specification,
             overrides,
             used_ids,
@@ -121,12 +120,16 @@ impl<'a> ValueChecker<'a> {
                 && !self.is_deliberate(scalar)
                 && !self.is_deliberate(other)
         };
-        let (scalar, other) = own.difference(&others).find_map(|scalar| {
+        let mismatch = own.difference(&others).find_map(|scalar| {
             let mut candidates = others.difference(&own);
             let first = candidates.clone().next();
             let other = (candidates.find(|other| is_near_miss(scalar, other)))
                 .or(first.filter(|other| is_never_equal && has_other_kind(scalar, other)))?;
-            Some((scalar, other))
+            Some([scalar.clone(), other.clone()])
+        });
+        let [scalar, other] = &mismatch.or_else(|| {
+            list_unquoted_words(value, &uses.stored_strings)
+                .find(|[word, _]| !self.is_deliberate(word))
         })?;
         Some(format!(
             "`{}` is compared with {}, which {} does not equal",

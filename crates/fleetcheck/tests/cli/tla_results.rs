@@ -621,3 +621,23 @@ fn replay_doubts_an_ineffective_entry_only_in_a_changed_configuration() {
     let output = sandbox.run_command("replay Main.tla schedule.json --config Other.cfg", 2);
     crate::support::assert_contains(&output.stderr, "[ineffective-input]");
 }
+
+#[track_caller]
+fn assert_unused_error_is_reported(invariant: &str) {
+    let body = format!("VARIABLE n\nInit == n = 0\nNext == n' = n\nTest == {invariant}");
+    let sandbox = create_sandbox(&body, "INIT Init NEXT Next INVARIANT Test");
+    let output = sandbox.create_command("check Main.tla").output().unwrap();
+    assert!(!output.status.success(), "the error is not reported");
+}
+
+#[test]
+#[should_panic(expected = "the error is not reported")]
+fn known_issue_an_unused_value_of_a_function_under_tlceval_is_evaluated() {
+    assert_unused_error_is_reported(r"TLCEval([key \in {n, 1} |-> 1 \div key])[1] = 1");
+}
+
+#[test]
+#[should_panic(expected = "the error is not reported")]
+fn known_issue_the_domain_of_a_selected_field_needs_its_values() {
+    assert_unused_error_is_reported(r"DOMAIN [a |-> [key \in {1} |-> 1 \div n]].a = {1}");
+}

@@ -296,6 +296,51 @@ Next == \E k \in DOMAIN table : Add(k)"
     }
 }
 
+/// The model has the account `bob`, and `state` has lost it.
+fn assert_lost_account_is_noticed(definitions: &str, state: &str) {
+    let sandbox = Sandbox::new("");
+    let accounts = "VARIABLE balance Accounts == [alice |-> 10, bob |-> 10]";
+    sandbox.write_module("Main", &format!("{accounts}\n{definitions}"));
+    sandbox.write_file("Main.cfg", "INIT Init NEXT Next");
+    sandbox.write_file(
+        "log.ndjson",
+        format!(r#"{{"state": {{"balance": {state}}}}}"#),
+    );
+    let mut command = sandbox.create_command("validate Main.tla log.ndjson");
+    let status = command.output().unwrap().status;
+    assert!(!status.success(), "the lost account is accepted");
+}
+
+#[test]
+#[should_panic(expected = "the lost account is accepted")]
+fn known_issue_the_loss_of_an_unchanged_initial_row_is_noticed() {
+    assert_lost_account_is_noticed(
+        r"Init == balance = Accounts
+        Next == \E key \in DOMAIN balance : balance' = [balance EXCEPT ![key] = @ + 1]",
+        r#"{"alice": 11}"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "the lost account is accepted")]
+fn known_issue_a_lost_row_is_noticed_if_a_key_is_selected_as_a_field() {
+    assert_lost_account_is_noticed(
+        r"Init == balance = Accounts
+        Next == balance.alice < 20 /\ balance' = [key \in DOMAIN balance |-> balance[key] + 1]",
+        r#"{"alice": 11}"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "the lost account is accepted")]
+fn known_issue_a_lost_row_is_noticed_within_a_set() {
+    assert_lost_account_is_noticed(
+        r"Init == balance = {Accounts}
+        Next == balance' = {[key \in DOMAIN old |-> old[key] + 1] : old \in balance}",
+        r#"[{"alice": 11}]"#,
+    );
+}
+
 #[test]
 fn a_start_state_and_a_rule_may_share_a_name() {
     let sandbox = Sandbox::new(

@@ -49,7 +49,11 @@ it has any other use. A value is a doubt if it narrowly misses one of those, or 
 since a stored value hides its uses: a model value with the name of a definition, and a `--const` that separates a constant from the set that contained it.
 
 "Never equal" alone is no evidence. `Drop = drop` beside `Faults = {crash}` is a disabled fault, and `NoLimit = none` beside `Limit = 5` an unused alternative.
-A value that is compared only with variables is still not judged.
+
+A second test found that `Faults = {crash}` still passed if the specification stored the fault before it compared it with `"crash"`. Doubting every model value
+with the name of a string would refuse processes `r1, r2` beside PlusCal labels `r1, r2`. So a coarser pass follows values through variables, fields by name, tuples and
+the values of functions, but not their keys. It reports only the exact word, because a misspelling is weak evidence among all the strings of a variable.
+It runs only if some model value has the name of a string. The same test had `"sync"` refused beside `"async"`, so opposites are no misspellings.
 
 ## What was taken back
 

@@ -9,6 +9,8 @@
   5. TLC evaluates the predicates of a tableau node in order, and stops at a false one. 89 properties with a partial predicate showed the order: shallower predicates first, then from left to right.
      So `[]P ~> Q` and `<>P ~> Q` pass, but `P ~> Q` fails, against the guess that an engineer's `(x # Nil) ~> x.done` was affected. `temporal_guards.rs` conjoins the earlier predicate
      to the later ones, which keeps the value of the formula. The outcomes now agree on 88; the other is `x.done ~> TRUE`, of cause 2.
+     At first it did so at any polarity. Of 1,034 random properties with partial predicates, 3 then passed although TLC fails, all with the guarded formula in a negation or a premise.
+     TLC's tableau has the other order there, so only the claims of a property are guarded. 1,190 properties with total predicates had the outcome of version 0.3.0.
 - **Result:** No internal error is left, and one evaluation error, for `DOMAIN` inside an applied tuple. TLC evaluates all of an applied expression lazily, which would need a second mode in both evaluators.
 - **Rejected:** Reporting an error in a temporal predicate only if the verdict depends on it, and never evaluating the items for `DOMAIN`. Both turn errors that TLC reports into exit code 0. The remaining alarms name an expression that has no value.
 - **Other direction:** 67 tests for which TLC is recorded to fail are verified. Each was run again with both. The semantics justify all, and `docs/tla.md` lists each kind.

@@ -271,6 +271,16 @@ fn an_unquoted_word_is_a_doubt_also_if_a_variable_holds_it() {
 }
 
 #[test]
+#[should_panic(expected = "the misspelling passes")]
+fn known_issue_a_misspelled_string_is_a_doubt_also_if_a_variable_holds_it() {
+    let body =
+        r#"CONSTANT Mode VARIABLE x Init == x = Mode Next == UNCHANGED x Holds == x # "strict""#;
+    let sandbox = create_sandbox(body, &format!(r#"{BEHAVIOR} CONSTANT Mode = "stritc""#));
+    let output = sandbox.create_command("check Main.tla").output().unwrap();
+    assert!(!output.status.success(), "the misspelling passes");
+}
+
+#[test]
 fn a_value_that_cannot_equal_what_it_was_meant_to_is_a_doubt() {
     let (nodes, is_bad) = ("Nodes = {r1, r2}", r"\E n \in Nodes : n \in A");
     let is_leader = r"\E n \in Nodes : n = A";

@@ -641,3 +641,10 @@ fn known_issue_an_unused_value_of_a_function_under_tlceval_is_evaluated() {
 fn known_issue_the_domain_of_a_selected_field_needs_its_values() {
     assert_unused_error_is_reported(r"DOMAIN [a |-> [key \in {1} |-> 1 \div n]].a = {1}");
 }
+
+#[test]
+#[should_panic(expected = "does not replay")]
+fn known_issue_an_undefined_predicate_of_a_violated_property_is_a_violation() {
+    let body = "VARIABLE n\nInit == n = 0\nNext == n' = n\nTest == ~([](n > 0) => <<1>>[n] = 1)";
+    create_sandbox(body, "INIT Init NEXT Next PROPERTY Test").run_command("check Main.tla", 1);
+}

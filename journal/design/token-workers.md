@@ -12,7 +12,7 @@ group, preemptible machine or pod has. A worker should need one secret file and 
 | The credential | A bearer secret; a certificate of the cluster's authority | A certificate, so the handshake stays one mechanism. It lacks the members' name, so it opens only the scheduler and exchange services, and nobody accepts it as a member. The price: a cluster without `ca-key.pem` cannot issue tokens. |
 | The token's id | A hash of the certificate; a name in it | A name. An ECDSA signature has a second valid form, so a holder could change the hash. |
 | Revocation | Every member's file; a log entry | A log entry, which feeds the list that the file feeds too. The leader passes that list to its workers, which refuse links of a revoked holder. |
-| The worker's id | Stored beside the segments, as first planned; drawn by each process | Drawn by each process. A stored id is duplicated by every machine image, and resolving that needs a protocol. It would buy little: checkpoints are offered by content in the first round of an epoch, whoever has them. The loss is that a worker in a crash loop has no backoff, as a pod with an empty disk has none anyway. |
+| The worker's id | Stored beside the segments, as first planned; drawn by each process | Drawn by each process. A stored id is duplicated by every machine image, and resolving that needs a protocol. It would buy little: checkpoints are offered by content in the first round of an epoch, whoever has them. The loss is that a worker in a crash loop has no backoff, so [the run has one](../bugs/scheduler/token-crash-loop.md). |
 | Its address on `0.0.0.0` | The one that the leader sees; the source address of its route to the leader | The route's. Behind source NAT the leader sees the host, on which the pod's port is not open. |
 | Finding the leader | The client service; a request of the scheduler service | The latter, so that a token never opens the client service. The answer waits up to 10 s for a new leader. |
 | A leader that is cut off from the log but not from its workers | It closes their sessions; it tells them | It tells them, and they search while they keep the session. Closing would end every epoch whenever the quorum is lost for a second. |

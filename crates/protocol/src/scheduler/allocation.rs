@@ -8,7 +8,6 @@ use super::context::SchedulerContext;
 use super::epochs::Phase;
 use super::preemption::{get_precedence, select_preempting_run};
 use super::queue::compute_queue_time;
-use super::registry::WorkerRegistry;
 use super::run::{ActiveRun, Runs};
 use super::shares::{Request, divide_workers};
 use super::small_runs::{Load, measure_loads};
@@ -86,7 +85,7 @@ pub fn adjust_shares(runs: &mut Runs, context: &mut SchedulerContext) {
         let run: &mut ActiveRun = runs.get_mut(&id).expect("the targets name runs");
         let count = target.saturating_sub(count_share(run)).min(available_count);
         available_count -= count;
-        extend_share(run, count, &mut free, &loads, &context.registry)
+        extend_share(run, count, &mut free, &loads, context)
     };
     let mut grants = Vec::new();
     for &(id, target) in &targets {
@@ -232,13 +231,22 @@ fn extend_share(
     count: usize,
     free: &mut BTreeSet<WorkerId>,
     loads: &BTreeMap<NodeId, Load>,
-    registry: &WorkerRegistry,
+    context: &SchedulerContext,
 ) -> Vec<WorkerId> {
     if count == 0 {
         return Vec::new();
     }
     let mut workers = Vec::from_iter(free.iter().copied());
-    workers.retain(|worker| run.exhaustion.may_use(&registry.entries[&worker.node]));
+    let get_entry = |worker: &WorkerId| &context.registry.entries[&worker.node];
+    workers.retain(|worker| run.exhaustion.may_use(get_entry(worker)));
+    let is_admitted = |worker: &WorkerId| {
+        run.epochs.survivors.contains(worker)
+            || run.crash_loops.may_admit(get_entry(worker), context.now)
+    };
+    // A run that has no other worker, or that has exhausted its workers, takes any.
+    if !run.exhaustion.has_failed() && (run.is_computing() || workers.iter().any(is_admitted)) {
+        workers.retain(is_admitted);
+    }
     if workers.is_empty() {
         return workers;
     }

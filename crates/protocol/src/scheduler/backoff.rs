@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::status::EvictionCause;
 
-const MAX_BACKOFF: Duration = Duration::from_secs(600);
+pub const MAX_BACKOFF: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Default)]
 pub struct Backoff {

@@ -5,6 +5,7 @@ mod backoff;
 mod capacity;
 mod claim;
 mod context;
+mod crash_loops;
 mod epochs;
 mod exhaustion;
 mod fallback_workers;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::claim::{Claim, Class};
 use super::context::{SchedulerContext, SchedulerOutput};
+use super::crash_loops::CrashLoops;
 use super::epochs::{Epochs, Phase};
 use super::exhaustion::{Decision, Exhaustion};
 use super::forecast::Forecast;
@@ -25,6 +26,7 @@ pub struct ActiveRun {
     pub epochs: Epochs,
     pub resizing: Resizing,
     pub exhaustion: Exhaustion,
+    pub crash_loops: CrashLoops,
     /// The connected workers that have a search or files of the run.
     pub holders: BTreeSet<WorkerId>,
     pub status: RunStatus,
@@ -54,6 +56,7 @@ impl ActiveRun {
             ),
             resizing: Resizing::default(),
             exhaustion: Exhaustion::default(),
+            crash_loops: CrashLoops::default(),
             holders: BTreeSet::new(),
             status: RunStatus {
                 run,

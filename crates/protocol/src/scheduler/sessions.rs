@@ -68,14 +68,19 @@ pub fn disconnect_worker(
     let Some(entry) = context.registry.find_connected(worker) else {
         return;
     };
-    if entry.is_token_worker() {
+    let (is_token_worker, connected_at) = (entry.is_token_worker(), entry.connected_at);
+    if is_token_worker {
         let is_silent = cause == EvictionCause::HeartbeatTimeout;
         let detection_time = (context.now - entry.last_received_at) * is_silent.into();
         context.turnover.record_loss(detection_time);
     }
     let mut is_evicted = false;
     for run in runs.values_mut() {
-        is_evicted |= run.evict_worker(worker, cause, context);
+        let was_member = run.evict_worker(worker, cause, context);
+        if was_member && is_token_worker {
+            run.crash_loops.record_loss(connected_at, context.now);
+        }
+        is_evicted |= was_member;
         run.holders.remove(&worker);
     }
     if is_evicted {

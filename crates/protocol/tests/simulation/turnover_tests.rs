@@ -95,6 +95,34 @@ fn a_run_ends_among_2000_workers_of_which_five_are_replaced_per_second() {
     assert_eq!(world.check_run(2, &workload.compute_summary()), Ok(()));
 }
 
+/// A level takes longer than the interval between losses, and each restart has a new id.
+#[test]
+fn token_workers_in_a_crash_loop_do_not_starve_a_run() {
+    for (looping_count, lifetime) in [(4, 2 * SECOND), (2, 3 * SECOND), (4, 8 * SECOND)] {
+        let (workload, worker_count) = (SyntheticWorkload::new(10, 24), 2 + looping_count);
+        let mut scenario = Scenario {
+            token_worker_count: worker_count,
+            unit_time: SECOND,
+            deadline: 240 * SECOND,
+            ..Scenario::new(worker_count, workload)
+        };
+        let times = (1..).map(|index| SECOND + lifetime * index / looping_count as u32);
+        let times = times.take_while(|&time| time < 240 * SECOND);
+        for (time, host) in times.zip((2..worker_count).cycle()) {
+            let (is_power_loss, disk_fault) = (false, None);
+            let crash = Fault::Crash {
+                host,
+                is_power_loss,
+            };
+            (scenario.faults).extend([(time, crash), (time, Fault::Start { host, disk_fault })]);
+        }
+        let world = World::run_scenario(scenario);
+        assert_eq!(world.check_outcome(&workload.compute_summary()), Ok(()));
+        let eviction_count = world.list_evictions().len();
+        assert!(eviction_count <= 3 * looping_count, "{eviction_count}");
+    }
+}
+
 #[test]
 fn a_run_that_fits_no_allocation_ends_despite_constant_turnover() {
     let workload = SyntheticWorkload {

@@ -1,12 +1,13 @@
 //! One coordinator or worker process.
 
+use std::fs::{File, TryLockError};
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use fleetcheck_engine::MemoryPool;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
@@ -70,10 +71,12 @@ pub struct ClusterNode {
     member: Arc<LogMember>,
     /// The node stops if one of them panics. Without it, the node would look healthy and do no work.
     tasks: JoinSet<()>,
+    _directory_lock: File,
 }
 
 impl ClusterNode {
     pub fn start(options: NodeOptions) -> Result<Self> {
+        let directory_lock = lock_directory(&options.data_directory)?;
         let memory_pool = MemoryPool::new(options.memory_limit);
         let runtime = create_runtime(options.thread_count, memory_pool.clone())?;
         let mut tasks = JoinSet::new();
@@ -82,6 +85,7 @@ impl ClusterNode {
             runtime,
             member,
             tasks,
+            _directory_lock: directory_lock,
         })
     }
 
@@ -98,6 +102,21 @@ impl ClusterNode {
         runtime.shutdown_background();
         result.unwrap_or_else(anyhow::Error::new)
     }
+}
+
+/// Two processes in one directory would overwrite each other's segments.
+pub(crate) fn lock_directory(directory: &Path) -> Result<File> {
+    let path = directory.display();
+    let file = std::fs::create_dir_all(directory)
+        .and_then(|()| File::open(directory))
+        .with_context(|| format!("cannot use the data directory {path}"))?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            bail!("another process uses the data directory {path}; give each its own --data-dir")
+        }
+        result => result.with_context(|| format!("cannot lock {path}"))?,
+    }
+    Ok(file)
 }
 
 /// Returns the runtime of a process that searches with `thread_count` threads.

@@ -31,6 +31,20 @@ const AUTHORITY_KEY_FILE_NAME: &str = "ca-key.pem";
 #[serde(into = "String", try_from = "String")]
 pub struct TokenId(u64);
 
+impl TokenId {
+    /// Returns the id whose first 12 digits are those of `number`, and whose last 4 are their checksum.
+    fn append_checksum(number: u64) -> Self {
+        let prefix = number & !0xffff;
+        let digest = Sha256::digest(prefix.to_be_bytes());
+        Self(prefix | u64::from(u16::from_be_bytes([digest[0], digest[1]])))
+    }
+
+    /// Tokens are issued offline, so only the checksum can tell a mistyped id from a valid one.
+    pub fn has_valid_checksum(self) -> bool {
+        self == Self::append_checksum(self.0)
+    }
+}
+
 impl fmt::Display for TokenId {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{:016x}", self.0)
@@ -167,7 +181,8 @@ pub(crate) fn issue_token_credential(directory: &Path) -> Result<(String, String
     let issuer = load_issuer(directory)?.with_context(|| {
         format!("{AUTHORITY_KEY_FILE_NAME} signs tokens, but a cluster whose nodes share node.pem has none")
     })?;
-    let (certificate, key) = sign_credential(Principal::Token(TokenId(rand::random())), &issuer)?;
+    let id = TokenId::append_checksum(rand::random());
+    let (certificate, key) = sign_credential(Principal::Token(id), &issuer)?;
     let path = directory.join(AUTHORITY_FILE_NAME);
     let authority = std::fs::read_to_string(&path)
         .with_context(|| format!("cannot read {}", path.display()))?;

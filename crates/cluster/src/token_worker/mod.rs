@@ -2,13 +2,13 @@
 
 mod locator;
 
-use std::fs::{File, TryLockError};
+use std::fs::File;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use fleetcheck_engine::MemoryPool;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -19,7 +19,9 @@ use tokio::time::timeout;
 use self::locator::LeaderLocator;
 pub use self::locator::WorkerRefused;
 use crate::net::{Acceptor, Service};
-use crate::node::{HANDSHAKE_TIMEOUT, accept_socket, create_runtime, wait_for_panic};
+use crate::node::{
+    HANDSHAKE_TIMEOUT, accept_socket, create_runtime, lock_directory, wait_for_panic,
+};
 use crate::session_messages::TOKEN_WORKER_IDS;
 use crate::token::Token;
 use crate::worker::{WorkerContext, WorkerHandle};
@@ -133,21 +135,6 @@ pub fn run_token_worker(options: TokenWorkerOptions) -> Result<()> {
     });
     runtime.shutdown_background();
     result
-}
-
-/// Two workers in one directory would overwrite each other's segments.
-fn lock_directory(directory: &Path) -> Result<File> {
-    let path = directory.display();
-    let file = std::fs::create_dir_all(directory)
-        .and_then(|()| File::open(directory))
-        .with_context(|| format!("cannot use the data directory {path}"))?;
-    match file.try_lock() {
-        Err(TryLockError::WouldBlock) => {
-            bail!("another worker uses the data directory {path}; give each its own --data-dir")
-        }
-        result => result.with_context(|| format!("cannot lock {path}"))?,
-    }
-    Ok(file)
 }
 
 async fn accept_links(listener: TcpListener, acceptor: Arc<Acceptor>, worker: Arc<WorkerHandle>) {

@@ -43,7 +43,14 @@ pub fn revoke_token(arguments: &RevokeTokenArguments) -> Result<()> {
 }
 
 fn find_token_id(argument: &Path, cluster_id: &str) -> Result<TokenId> {
-    if let Some(id) = argument.to_str().and_then(|text| text.parse().ok()) {
+    if let Some(id) = argument
+        .to_str()
+        .and_then(|text| text.parse::<TokenId>().ok())
+    {
+        ensure!(
+            id.has_valid_checksum(),
+            "the token id {id} is mistyped: its checksum does not match"
+        );
         return Ok(id);
     }
     let token = Token::load(argument)?;

@@ -180,7 +180,11 @@ fn invalid_input_is_refused_with_its_cause() {
         ),
         (
             &format_command("worker", "127.0.0.1:0"),
-            "another worker uses",
+            "another process uses",
+        ),
+        (
+            &format_command("cluster/node-0", "127.0.0.1:0"),
+            "another process uses",
         ),
         (
             "worker --token-file truncated.token",
@@ -271,6 +275,9 @@ fn a_revoked_token_is_dropped_from_its_run_and_stays_refused_after_a_restart() {
     cluster.wait_for_hits(2);
 
     let token = Token::load(&sandbox.get_path("worker.token")).unwrap();
+    let number = u64::from_str_radix(&token.id.to_string(), 16).unwrap();
+    let command = format!("cluster revoke-token {:016x} {CLUSTER}", number ^ 1);
+    assert_contains(&sandbox.run_command(&command, 2).stderr, "is mistyped");
     for argument in ["worker.token", &token.id.to_string()] {
         sandbox.run_command(&format!("cluster revoke-token {argument} {CLUSTER}"), 0);
     }

@@ -1,5 +1,30 @@
 # Baseline
 
+## The cost of doubts and bounded spilling, against `9e36f784`
+
+Release builds of `9e36f784` and `cf776487` ran alternately, three times, on an otherwise idle virtual machine with 32 AMD EPYC cores, with a new data directory
+for each run. The one-thread cases ran at the same time, as separate processes. The newer build had `--allow all`. Every run was verified, with equal state counts.
+
+| Case | Threads | States | `9e36f784`, s | `cf776487`, s | Ratio of medians |
+|---|---|---|---|---|---|
+| `Outbox.tla` | 1 | 37,214 | 0.48, 0.50, 0.48 | 0.50, 0.47, 0.55 | 1.04 |
+| Protean's outbox, TLA+ | 1 | 1,653,745 | 0.49, 0.41, 0.37 | 0.44, 0.41, 0.96 | 1.07 |
+| Paxos Commit, TLA+ | 1 | 1,321,761 | 0.67, 0.73, 2.24 | 0.47, 0.45, 0.50 | 0.64 |
+| Awa's attempt guard, TLA+ | 1 | 3,232,584 | 1.26, 1.32, 1.06 | 1.39, 1.56, 0.83 | 1.10 |
+| Hermes, TLA+ | 1 | 974,062 | 1.74, 1.41, 1.09 | 1.14, 1.66, 1.34 | 0.95 |
+| Neon, TLA+ with `SYMMETRY` | 32 | 1,275,904 | 1.14, 1.05, 1.03 | 1.03, 1.03, 1.05 | 0.98 |
+| `outbox.m`, default options | 1 | 611,052,972 | 3.35, 2.46, 4.28 | 3.05, 3.31, 5.24 | 0.99 |
+| | 32 | | 1.09, 1.03, 1.20 | 1.09, 1.26, 1.09 | 1.00 |
+| `outbox.m`, flat with liveness; 1 update, 2 crashes, 2 timeouts | 32 | 14,247,583 | 14.06, 11.30, 11.68 | 11.48, 11.90, 13.75 | 1.02 |
+| Replicated log, flat | 1 | 11,417,868 | 8.24, 7.70, 7.78 | 7.88, 7.68, 7.97 | 1.01 |
+| With `MAX_TERM=3` | 32 | 97,134,133 | 7.14, 6.18, 5.84 | 5.80, 5.75, 6.13 | 0.94 |
+| On a local cluster | 8 workers of 1 | | 18.20, 17.08, 19.80 | 17.75, 16.68, 18.34 | 0.98 |
+| With one worker wiped after 9 s | 8 workers of 1 | | 22.19, 23.57, 22.50 | 27.54, 21.79, 24.58 | 1.09 |
+
+The ranges of every slower case overlap. The 27 to 31 s against 21 to 23 s that a loaded machine had shown for the cluster were noise.
+The wipe led to [a rule for sharing a lost range](../bugs/engine/many-losses-drop-healthy-shards.md#on-an-idle-machine).
+The one case with a `VIEW`, Kafka, exited with 2 at once in both builds, so the cost of checking a view is not measured here.
+
 ## Sets of states against `b8ecdee`
 
 Commit `b8ecdee` is the last with one bitmap per core. It ran alternately with `7c19cbe`, three times, on an otherwise idle

@@ -40,3 +40,20 @@ between 1 and 10 million states. The figures are sums over the rounds of the slo
 
 Sharing shortens a rebuild by 29%, and the fifth by 41%. On eight members, filling the replacement afterwards costs slightly more than that saves.
 It should pay on more members, where each replays less of its log while a lone replacement takes as long; that was not measured. A cheap move would settle it.
+
+## On an idle machine
+
+`b618e966` ran alternately with a build that went by deficit, on 32 idle cores, with 97 million states and one-thread workers. The three clusters of 8 ran at the same time.
+A wiped worker returned after 1 s. Every finished run had the same count and digest.
+
+| Workers | Wiped at | Shared, s | By deficit, s |
+|---|---|---|---|
+| 8 | 10 s | 32.5, 32.1, 28.0 | 26.5, 31.0, 32.1 |
+| 8 | 15 s | 33.1, 33.9, 31.1 | 26.3, 31.2, 32.1 |
+| 8 | Every 11 s | Unfinished after 50 s, three times | Likewise |
+| 16 | 7 s | 13.6, 15.9, 14.9 | 14.9, 14.5, 14.5 |
+| 30 | 4 s | 9.6, 10.3, 10.3 | 9.8, 10.3, 10.3 |
+
+Sharing costs 3 to 6% of the median on 8 workers, 3% on 16 and nothing on 30. The ranges overlap, but it has now lost three comparisons on 8, and the CPU seconds
+of all cases together differ clearly: 1,108 to 1,181 against 1,032 to 1,112. So a run of up to 16 members goes by deficit. A gain on more than 30 remains unmeasured.
+Neither policy survives a loss every 11 s, so the suspicion that sharing causes that was wrong.

@@ -11,6 +11,9 @@ use super::shard_map::{Assignment, HASH_LIMIT, MAX_SHARD_COUNT, ShardMap};
 const SHARDS_PER_THREAD: u64 = 8;
 /// Lost ranges are cut until the map has this many times the shards of a new one.
 const MAX_FRAGMENTATION: u64 = 4;
+/// With fewer members, filling a replacement later costs more than rebuilding together saves.
+/// See `journal/bugs/engine/many-losses-drop-healthy-shards.md`.
+const MIN_SHARING_MEMBER_COUNT: usize = 17;
 
 /// What a member can take on. The default is that of a member which the search does not use.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -55,12 +58,20 @@ fn scale(value: u64, numerator: u64, denominator: u64) -> u64 {
 }
 
 /// How the ranges without a surviving shard are divided.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum GapPolicy {
     /// Among the members that own less than their share, so that no other grows.
     FillDeficits,
     /// Among all members, so that they rebuild the states together.
     ShareEvenly,
+}
+
+/// Returns the policy of a recovery. `is_short_of_space` has an element for each member.
+pub fn select_gap_policy(is_short_of_space: &[bool]) -> GapPolicy {
+    match is_short_of_space.len() < MIN_SHARING_MEMBER_COUNT || is_short_of_space.contains(&true) {
+        true => GapPolicy::FillDeficits,
+        false => GapPolicy::ShareEvenly,
+    }
 }
 
 /// Keeps the surviving shards that hold the most levels without overlapping. The rest of the hash
@@ -247,6 +258,13 @@ mod tests {
             |_| false,
         )
         .0
+    }
+
+    #[test]
+    fn only_many_members_with_free_space_share_a_lost_range() {
+        assert_eq!(select_gap_policy(&[false; 16]), GapPolicy::FillDeficits);
+        assert_eq!(select_gap_policy(&[false; 17]), GapPolicy::ShareEvenly);
+        assert_eq!(select_gap_policy(&[true; 17]), GapPolicy::FillDeficits);
     }
 
     #[test]

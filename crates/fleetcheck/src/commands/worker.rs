@@ -1,5 +1,6 @@
 //! `fleetcheck worker`, as a member of the cluster file or with a token.
 
+use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -15,12 +16,10 @@ use super::node::{NodeArguments, run_node};
 use crate::arguments::get_default_data_directory;
 use crate::exit::{ExitStatus, mark_invalid};
 
-const DEFAULT_LISTEN_ADDRESS: &str = "0.0.0.0:0";
-
 #[derive(Args, Debug)]
 #[command(mut_args(relax_member_argument))]
 #[command(mut_arg("listen", |argument| argument.help(
-    "Listen here [default: the node's address, or with a token 0.0.0.0:0]"
+    "Listen here [default: the node's address, or with a token 0.0.0.0:0, or [::]:0 for IPv6]"
 )))]
 pub struct WorkerArguments {
     #[command(flatten)]
@@ -56,6 +55,8 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<ExitStatus> {
 fn create_options(path: &Path, arguments: &WorkerArguments) -> Result<TokenWorkerOptions> {
     let (token, node) = (Token::load(path)?, &arguments.node);
     (arguments.advertise.as_deref().map(validate_address)).transpose()?;
+    let address =
+        (node.listen.as_deref()).unwrap_or_else(|| select_listen_address(&token.addresses));
     Ok(TokenWorkerOptions {
         data_directory: match &node.data_dir {
             Some(directory) => directory.clone(),
@@ -64,11 +65,34 @@ fn create_options(path: &Path, arguments: &WorkerArguments) -> Result<TokenWorke
         },
         token,
         build_id: crate::build_id::BUILD_ID,
-        listener: bind_listener(node.listen.as_deref().unwrap_or(DEFAULT_LISTEN_ADDRESS))?,
+        listener: bind_listener(address)?,
         advertised_address: arguments.advertise.clone(),
         thread_count: (node.resources.thread_count)
             .unwrap_or_else(fleetcheck_job::get_default_thread_count),
         memory_limit: (node.resources.memory_limit)
             .unwrap_or_else(fleetcheck_job::get_default_memory_limit),
     })
+}
+
+/// Returns the unspecified address from which a route leads to each of `member_addresses`.
+fn select_listen_address(member_addresses: &[String]) -> &'static str {
+    let needs_ipv6 = |address: &String| {
+        (address.to_socket_addrs()).is_ok_and(|mut resolved| resolved.all(|it| it.is_ipv6()))
+    };
+    match member_addresses.iter().any(needs_ipv6) {
+        true => "[::]:0",
+        false => "0.0.0.0:0",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_worker_listens_on_ipv6_if_a_member_needs_it() {
+        let addresses = ["127.0.0.1:7400", "[::1]:7400"].map(String::from);
+        assert_eq!(select_listen_address(&addresses[..1]), "0.0.0.0:0");
+        assert_eq!(select_listen_address(&addresses), "[::]:0");
+    }
 }

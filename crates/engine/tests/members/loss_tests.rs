@@ -139,23 +139,35 @@ fn added_and_returning_members_take_load() {
 }
 
 #[test]
-fn a_replacement_takes_the_whole_lost_range_only_if_the_survivors_are_short_of_space() {
-    for (spill_threshold, expected_counts) in [(None, 0..512), (Some(0), 768..1280)] {
-        for rebuilding_round_count in [0, 5] {
-            let mut problem = create_counters("", Tuning::default());
-            problem.hooks.spill_threshold = spill_threshold;
-            let mut cluster = Cluster::new(&problem, 4);
-            cluster.run_levels(10);
-            cluster.remove_member(1);
-            cluster
-                .run_until(|cluster| cluster.count_rounds("rebuilding") == rebuilding_round_count);
-            cluster.add_member(|_| {});
-            let state_count = cluster.expect_result(&search_alone(&problem)).member_states[3];
-            assert!(
-                expected_counts.contains(&state_count),
-                "{state_count} states"
-            );
-        }
+fn a_replacement_takes_the_whole_lost_range_only_if_the_survivors_are_few_or_short_of_space() {
+    for (member_count, spill_threshold, rebuilding_round_count, expects_whole_range) in [
+        (4, None, 0, true),
+        (4, None, 5, false),
+        (4, Some(0), 0, true),
+        (4, Some(0), 5, true),
+        (17, None, 0, false),
+        (17, None, 5, false),
+        (17, Some(0), 0, true),
+        (17, Some(0), 5, true),
+    ] {
+        let mut problem = create_counters("", Tuning::default());
+        problem.hooks.spill_threshold = spill_threshold;
+        let mut cluster = Cluster::new(&problem, member_count);
+        cluster.run_levels(10);
+        cluster.remove_member(1);
+        cluster.run_until(|cluster| cluster.count_rounds("rebuilding") == rebuilding_round_count);
+        cluster.add_member(|_| {});
+        let summary = cluster.expect_result(&search_alone(&problem));
+        let mean = summary.states.count / member_count as u128;
+        let expected_counts = match expects_whole_range {
+            true => mean * 3 / 4..mean * 5 / 4,
+            false => 0..mean / 2,
+        };
+        let state_count = summary.member_states[member_count - 1];
+        assert!(
+            expected_counts.contains(&state_count),
+            "{state_count} states with {member_count} members, spill_threshold {spill_threshold:?} and {rebuilding_round_count} rounds"
+        );
     }
 }
 

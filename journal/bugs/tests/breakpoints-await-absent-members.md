@@ -7,4 +7,7 @@ Both timed out once, with a load of 300 on 32 cores. Their clusters were inspect
 - **`saved_runs::interrupted_local_cluster_resumes_on_the_same_nodes`** awaited two members, but one had been evicted as too slow, as documented.
   Its runs with `--full-width` now have `--keep-slow-workers`, like those of `TestCluster::submit_model`.
 
-No limit, workload or assertion has changed.
+In the same run, `token_workers::a_run_survives_its_leader_*` had the right result, but a member without states. A worker that joins a small run after the survivors have taken
+the lost range gets none, by design. With the join delayed by 15 s, three of three runs failed. With `rebalance_threshold=1000`, which the test now sets, three of three passed.
+
+No limit, model or assertion has changed.

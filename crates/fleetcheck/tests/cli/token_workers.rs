@@ -110,7 +110,8 @@ fn a_run_survives_its_leader_a_reused_address_and_a_cloned_data_directory() {
     let mut statuses = wait_for_workers(&cluster, 3);
     statuses.retain(|status| earlier_workers.iter().all(|it| it.node != status.node));
     sandbox.set_breakpoint("flat/exploring", 15);
-    let run = cluster.submit_run(&options);
+    // If the clone joins after the survivors have taken the lost range, only a rebalancing gives it states.
+    let run = cluster.submit_run(&format!("{options} --tuning rebalance_threshold=1000"));
     cluster.wait_for_hits(3);
 
     copy_directory(&sandbox, "worker-0", "clone");

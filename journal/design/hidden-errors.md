@@ -13,8 +13,8 @@ element is a branch of one nested condition, so paths do not multiply.
 |---|---|
 | A static proof that the body cannot fail | It needs the types of all variables. Without them, every application may fail |
 | All elements only where a tree memoizes them | The doubt would depend on caches |
-| Watch every quantifier | Built, in the commit "Doubt errors that a quantifier skips or a hidden value decides". No public row that ran got a new doubt, but see the times |
-| **Watch those with `Assert`, `Head`, `Tail`, a variable divisor or a `CASE` without `OTHER`** | Chosen. A failing application stays a known issue |
+| **Watch every quantifier** | Chosen. No public row that ran got a new doubt, but it costs 3% to 90% |
+| Watch those with `Assert`, `Head`, `Tail`, a variable divisor or a `CASE` without `OTHER` | Built, in the commit "Watch only the quantifiers that have a partial operator", and reverted. It is free, but hides a failing application, which is the most common evaluation error. Types for a static proof would win the time back. |
 
 User seconds with every quantifier watched, on one thread of a loaded machine, development build, three alternating runs:
 
@@ -25,7 +25,7 @@ User seconds with every quantifier watched, on one thread of a loaded machine, d
 | `FastPaxos`, safety | 4.55, 5.23, 5.28 | 6.19, 6.03, 6.21 |
 | Neon static, 21 levels | 3.68, 3.84, 3.74 | 3.89, 3.91, 3.79 |
 
-With the chosen rule, in a second series:
+With only those operators watched, in a second series:
 
 | Specification | Before | After |
 |---|--:|--:|

@@ -27,9 +27,9 @@ const CONDITIONS: [&str; 15] = [
     r"members = {} \/ owner = CHOOSE node \in members : TRUE",
     r#"ToString(owner) # "b""#,
     r"(CHOOSE node \in {None, owner} : TRUE) = owner",
-    r"TRUE = \E node \in Nodes : Head(IF node = owner THEN <<TRUE>> ELSE <<>>)",
-    r"\A node \in Nodes : ~Assert(node = owner, 0)",
-    r"TRUE = \E node \in members \cup {owner} : Head(IF node = owner THEN <<TRUE>> ELSE <<>>)",
+    r"TRUE = \E node \in Nodes : (owner :> TRUE)[node]",
+    r"\A node \in Nodes : (owner :> FALSE)[node]",
+    r"TRUE = \E node \in members \cup {owner} : (owner :> TRUE)[node]",
 ];
 const NEUTRAL_COUNT: usize = 5;
 /// The last two can fail.
@@ -65,7 +65,7 @@ fn generate_body(random: &mut StdRng) -> String {
     });
     let invariant = [(); 2].map(|()| select_condition(random)).join(r" \/ ");
     format!(
-        r"INSTANCE Sequences CONSTANTS Nodes, First, None
+        r"CONSTANTS Nodes, First, None
 VARIABLES count, owner, members, hidden
 Init == count = 0 /\ owner = (CHOOSE node \in Nodes : TRUE) /\ members = {{}} /\ hidden = 0
 Next == {}

@@ -256,7 +256,7 @@ fn create_late_sandbox(formula: &str, config: &str) -> Sandbox {
         r"INSTANCE FiniteSets CONSTANTS Nodes, Wide VARIABLES clock, owner, members
 Swaps == Permutations(Nodes)  Late == clock = <<62, 2, 59>>
 Init == clock = <<0, 0, 0>> /\ owner \in Nodes /\ members = {{}}
-Weight(node) == CASE node = owner -> 1 [] node # owner -> 0  Inverse(node) == 1 \div Weight(node)
+Weight(node) == IF node = owner THEN 1 ELSE 0  Inverse(node) == 1 \div Weight(node)
 Formula == Late => {formula}
 Tick == \E i \in 1..3 : clock[i] < 66 /\ clock' = [clock EXCEPT ![i] = @ + 1]
 Step == Tick /\ members' = (IF clock[1] = 0 THEN {{}} ELSE Nodes) /\ UNCHANGED owner
@@ -307,8 +307,8 @@ fn an_error_on_an_element_that_a_quantifier_skips_is_a_doubt() {
 
 #[test]
 #[should_panic(expected = "the error is hidden")]
-fn known_issue_a_failing_application_on_an_element_that_a_quantifier_skips_is_found() {
-    let formula = r"\E node \in Nodes : (owner :> TRUE)[node]";
+fn known_issue_an_error_on_an_element_that_an_inclusion_skips_is_found() {
+    let formula = r"~(Nodes \subseteq {node \in Nodes \cup Nat : Inverse(node) = 0})";
     let sandbox = create_late_sandbox(formula, "NEXT Step INVARIANT Formula");
     check_main(&sandbox, "--symmetry off", 1);
     let output = sandbox.create_command("check Main.tla").output().unwrap();

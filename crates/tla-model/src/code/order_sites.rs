@@ -98,27 +98,6 @@ fn is_same_term(left: &Code, right: &Code) -> bool {
     }
 }
 
-/// Whether `code` has an operator that fails for some operands of the right type. Applications and `CHOOSE` do not
-/// count: evaluating every element of their quantifiers makes some searches 20 to 90% slower, but would leave
-/// fewer errors hidden. See `journal/design/hidden-errors.md`.
-pub fn has_partial_operator(code: &Code) -> bool {
-    use Builtin::{Assert, Divide, Head, Modulo, Tail};
-    let (mut pending, mut visited) = (vec![code], rustc_hash::FxHashSet::default());
-    while let Some(code) = pending.pop() {
-        match &code.kind {
-            NodeKind::Builtin(Assert | Head | Tail, _) | NodeKind::Case(_, None) => return true,
-            NodeKind::Builtin(Divide | Modulo, operands) if !operands[1].facts.is_constant() => {
-                return true;
-            }
-            kind if visited.insert(std::ptr::from_ref(&**code).addr()) => {
-                pending.extend(list_operands(kind));
-            }
-            _ => {}
-        }
-    }
-    false
-}
-
 fn remove_scopes(mut code: &Code) -> &Code {
     while let NodeKind::Scope(_, body) | NodeKind::Deferred(_, body) = &code.kind {
         code = body;

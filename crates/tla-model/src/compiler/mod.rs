@@ -7,7 +7,7 @@ mod operators;
 mod subscripts;
 mod usages;
 
-use crate::code::order_sites::{OrderOperator, OrderSites, has_partial_operator};
+use crate::code::order_sites::{OrderOperator, OrderSites};
 use fleetcheck_tla::{
     Binder, Bound, Builtin, Diagnostic, Expr, ExprKind, Pattern, Result, Span, Specification,
     Symbol, is_builtin_source,
@@ -266,8 +266,7 @@ impl<'a> Compiler<'a> {
                     }
                 }
                 if matches!(binder, Binder::Forall | Binder::Exists) {
-                    let is_watched = !self.order_sites.is_closed && has_partial_operator(&body);
-                    for (register, set) in bounds.iter().filter(|_| is_watched) {
+                    for (register, set) in &bounds {
                         if !matches!(
                             remove_caches(set).kind,
                             NodeKind::Builtin(Builtin::Range, _)

@@ -100,6 +100,19 @@ An independent, model-run test broke the first version of the migration in four 
 | Take the removed nodes of a cluster file of version 1 from the member's own old log, or else count them as down | That is safe, but after every disk was replaced, no member could lead. | The current log records its members. A node that knows nothing asks a running one before it starts. |
 | Only members compare their lists | Three founders of nine with the file from before the additions migrated alone, and served current clients. | A client refuses a node that lacks its generation or its nodes, and a node refuses a file that is older than its log. |
 
+A second test found three more defects:
+
+| Defect | Cause | Now |
+|---|---|---|
+| One fork with a snapshot beat five logs without one | A snapshot is the only record of commits in formats 1 and 2. The fork held the known commits of six logs, and the others those of five. | Being outvoted decides first. |
+| A fork that had purged the common entries looked like a longer log | A summary had only the last 64 handles. | It has all handles, which the member stored anyway. |
+| A deposed leader's slow attempt continued in its next term, and undid a deletion | Its commands are idempotent only until clients are served. | An attempt ends with its term. |
+
+That was the third fix to the selection, so the rule was reviewed. Its three criteria are now ordered by the strength of their evidence. A log that most members and voters outvote
+may lack a commit, and a log that all have answered and few outvote holds every commit of a majority. Known commits are only a lower bound, so they decide only among the rest, as when
+lagging members keep the current logs below a majority. The last log id is Raft's rule, which holds without a fork. Ranking by the fewest rivals alone would be simpler, but two copies
+of a superseded tail would then beat the only copy of the latest log. A fork that most members do not contradict can still win. The status then names the other logs.
+
 The old log first kept the name `log.redb`, beside a new file. But the manual had told users to back up by copying `log.redb`, and such a job would have kept
 succeeding with a frozen log. The first start now renames it. redb cannot open the file of a killed process without writing, so its owner is read through an overlay that keeps writes in memory.
 

@@ -14,7 +14,9 @@ use crate::atomic_file::rename_file_durably;
 use crate::config::{ClusterConfig, LEGACY_LOG_FILE_NAME, LOG_FILE_NAME};
 use crate::net::{MemberList, Network};
 use crate::raft::{LegacyLog, has_entries};
-use crate::store::{ForeignLog, Store, inspect_owner, write_record};
+use crate::store::{
+    ForeignLog, MEMBER_OWNER_PREFIX, Store, UPGRADE_RECORD, inspect_owner, write_record,
+};
 
 const MEMBERS_RECORD: &str = "members";
 /// The number of nodes that are asked for the members at a time.
@@ -44,7 +46,20 @@ impl NodeLogs {
         {
             rename_file_durably(&path, legacy_path)?;
         }
-        let store = Store::open(&path, &owner("member"))?;
+        let store = Store::open(&path, &owner(MEMBER_OWNER_PREFIX)).map_err(|error| {
+            match legacy_path.is_some() && inspect_owner(&path).is_ok_and(|it| it == owner("node")) {
+                true => error.context(format!(
+                    "both {LOG_FILE_NAME} and {LEGACY_LOG_FILE_NAME} are logs of an earlier release; \
+                     move the older one out of the data directory"
+                )),
+                false => error,
+            }
+        })?;
+        if legacy_path.is_some() && store.read_record::<bool>(UPGRADE_RECORD)?.is_none() {
+            store.write(Durability::Immediate, |transaction| {
+                write_record(transaction, UPGRADE_RECORD, &true)
+            })?;
+        }
         let legacy_log = legacy_path.map(|path| LegacyLog::load(&path, &owner("node"), &store));
         Ok(Self {
             legacy_log: legacy_log.transpose()?.flatten(),

@@ -58,6 +58,13 @@ async fn campaign(replica: &Replica) -> Option<Leader> {
     match decision {
         Decision::Elect | Decision::Recover => hold_election(replica, &poll, decision).await,
         Decision::Defer(node) => {
+            if replica.get_legacy_summary().is_some() && replica.get_last_log_id().is_none() {
+                let cause = format!(
+                    "node {node} has the log of a previous upgrade, and this node has not; if node {node} \
+                     has missed a return to the earlier release, restart it with an empty data directory"
+                );
+                replica.report_wait(cause, &[]);
+            }
             replica.call_directly(node, Request::Campaign).await;
             // Members with different views may defer to each other.
             sleep(replica.timing.heartbeat).await;

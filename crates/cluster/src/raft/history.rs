@@ -14,6 +14,8 @@ use crate::log::RunHandle;
 
 /// A log that lags by more leaders than this has no common prefix with the current one.
 const MAX_LEADER_COUNT: usize = 1024;
+/// A fork changes the last runs of a legacy log, so only that many are looked up in another log.
+const COMPARED_HANDLE_COUNT: usize = 64;
 
 /// The last log id of each leader, in order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -86,20 +88,20 @@ impl LogSummary {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LegacySummary {
     pub log: LogSummary,
-    /// Those of the last runs. Two logs of format 1 or 2 can have equal log ids for different entries.
-    pub last_handles: Vec<RunHandle>,
+    /// Of all runs, by id. Two logs of format 1 or 2 can have equal log ids for different entries.
+    pub handles: Vec<RunHandle>,
 }
 
 impl LegacySummary {
     /// Whether this log has an entry that `other` lacks, committed or not.
     pub fn has_entries_beyond(&self, other: &Self) -> bool {
-        let (history, other_handles) = (&self.log.history, &other.last_handles);
+        let (history, other_handles) = (&self.log.history, &other.handles);
         let has_other_run = |own: &RunHandle| {
             let index = other_handles.binary_search_by_key(&own.id, |handle| handle.id);
             index.is_ok_and(|index| other_handles[index] != *own)
         };
         history.find_common_length(&other.log.history) < history.get_last_log_id().next_index()
-            || self.last_handles.iter().any(has_other_run)
+            || (self.handles.iter().rev().take(COMPARED_HANDLE_COUNT)).any(has_other_run)
     }
 }
 

@@ -14,21 +14,17 @@ use super::history::{History, LegacySummary, LogSummary};
 use super::term::LogId;
 use crate::NodeId;
 use crate::log::{LogState, RunHandle};
-use crate::store::{
-    ENTRIES, ForeignLog, LEGACY_LOG_RECORD, LogCopy, Store, decode_row, write_record,
-};
+use crate::store::{ENTRIES, ForeignLog, LogCopy, Store, decode_row, write_record};
 
 /// An earlier release kept such a file until it had imported `log.outdated-SUFFIX.redb`.
 const IMPORT_MARKER_PREFIX: &str = "import-pending-";
+const LEGACY_LOG_RECORD: &str = "legacy_log";
 const SCRATCH_DIRECTORY_NAME: &str = "log-copy";
-const LAST_HANDLE_COUNT: usize = 64;
 
 /// The current log holds it, so that only the first start reads the legacy log.
 #[derive(Serialize, Deserialize)]
 struct Description {
     summary: LegacySummary,
-    /// Of all runs, by id.
-    handles: Vec<RunHandle>,
     /// The generation and the nodes of the last membership.
     generation: Vec<u64>,
     nodes: BTreeSet<NodeId>,
@@ -91,7 +87,7 @@ impl LegacyLog {
     }
 
     pub fn get_handles(&self) -> &[RunHandle] {
-        &self.description.handles
+        &self.description.summary.handles
     }
 
     /// Returns the files that may hold runs which the current log lacks.
@@ -157,9 +153,8 @@ fn describe_log(copy: &LogCopy) -> Result<Description> {
                 history,
                 committed_length: snapshot_length.max(committed_length),
             },
-            last_handles: handles[handles.len().saturating_sub(LAST_HANDLE_COUNT)..].to_vec(),
+            handles,
         },
-        handles,
         generation: membership.generation,
         nodes: membership.members.nodes.into_keys().collect(),
     })

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 
 use anyhow::Result;
-use futures::future::join_all;
+use futures::future::{join_all, ready};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -18,6 +18,7 @@ use super::member_status::list_members;
 use super::messages::{Reply, Request};
 use super::quorum::{RECOVERY_GRACE, get_max_failed_count};
 use super::replica::Replica;
+use super::term::Vote;
 use super::types::Payload;
 use crate::NodeId;
 use crate::config::{ClusterConfig, Role};
@@ -32,8 +33,10 @@ type Summaries = BTreeMap<NodeId, Option<LegacySummary>>;
 pub async fn migrate_log(replica: &Replica) -> anyhow::Error {
     let mut selected_at = BTreeMap::new();
     while replica.is_migration_pending() {
-        if replica.has_applied_own_entry()
-            && let Err(error) = attempt_migration(replica, &mut selected_at).await
+        // The entries before that of the term may have completed the migration since the last test.
+        if let Some(vote) = replica.get_established_vote()
+            && replica.is_migration_pending()
+            && let Err(error) = attempt_migration(replica, vote, &mut selected_at).await
         {
             return error.context("cannot migrate the log of the earlier release");
         }
@@ -67,6 +70,7 @@ async fn track_missing_runs(replica: &Replica, log: &LegacyLog) -> std::io::Resu
 /// `selected_at` holds the time at which this member first selected the log of each other one.
 async fn attempt_migration(
     replica: &Replica,
+    vote: Vote,
     selected_at: &mut BTreeMap<NodeId, Instant>,
 ) -> Result<()> {
     let summaries = collect_summaries(replica).await;
@@ -94,11 +98,13 @@ async fn attempt_migration(
             }
             return Ok(());
         }
-        Some(_) if !propose_runs(replica).await? => return Ok(()),
+        Some(_) if !propose_runs(replica, vote).await? => return Ok(()),
         _ => {}
     }
     let completion = Payload::CompleteMigration(replica.node_id);
-    if replica.raft.client_write(completion).await.is_ok() {
+    if replica.get_established_vote() == Some(vote)
+        && replica.raft.client_write(completion).await.is_ok()
+    {
         tracing::info!("migrated the log of the earlier release");
     }
     Ok(())
@@ -159,8 +165,8 @@ fn remove_overdue_holders(
 
 /// Returns the holder of the latest log, unless the logs have forked. Of equal logs, it is `leader`.
 ///
-/// A fork loses to the logs that hold the committed entries of more members. A log knows only some of
-/// its commits, so the fork also loses if most members and most voters have entries that it lacks.
+/// A log loses if most members and most voters have entries that it lacks. That comes first, because a log
+/// knows only some of its commits. Next, a log wins if it holds the known commits of more members.
 fn select_log(config: &ClusterConfig, summaries: &Summaries, leader: NodeId) -> Option<NodeId> {
     let logs = || (summaries.iter()).filter_map(|(&node, log)| Some((node, log.as_ref()?)));
     let rank_log = |&(node, summary): &(NodeId, &LegacySummary)| {
@@ -171,8 +177,8 @@ fn select_log(config: &ClusterConfig, summaries: &Summaries, leader: NodeId) -> 
         let is_outvoted = 2 * rivals.len() > config.count_members()
             && includes_most_voters(config, |node| rivals.contains(&node));
         (
-            contained.count(),
             !is_outvoted,
+            contained.count(),
             history.get_last_log_id(),
             node == leader,
         )
@@ -180,8 +186,9 @@ fn select_log(config: &ClusterConfig, summaries: &Summaries, leader: NodeId) -> 
     logs().max_by_key(rank_log).map(|(node, _)| node)
 }
 
-/// Commits the runs of this member's legacy log. Returns `false` if it loses the leadership.
-async fn propose_runs(replica: &Replica) -> Result<bool> {
+/// Commits the runs of this member's legacy log. Returns `false` if the leadership of `vote` ends,
+/// because another leader may complete the migration, and a later proposal would undo a deletion.
+async fn propose_runs(replica: &Replica, vote: Vote) -> Result<bool> {
     let legacy_log = replica.legacy_log.as_ref();
     let path = legacy_log
         .expect("this member has sent a summary")
@@ -197,8 +204,10 @@ async fn propose_runs(replica: &Replica) -> Result<bool> {
         }
         Ok(())
     });
+    let is_leading = || replica.get_established_vote() == Some(vote);
     // `buffered` polls the proposals in order, and openraft appends them in that order.
     let responses = stream::poll_fn(move |context| receiver.poll_recv(context))
+        .take_while(|_| ready(is_leading()))
         .map(|command| replica.raft.client_write(Payload::Run(command)))
         .buffered(PIPELINE_DEPTH);
     let rejections =
@@ -207,7 +216,7 @@ async fn propose_runs(replica: &Replica) -> Result<bool> {
     reader.await??;
     match first_rejection {
         Ok(Some(rejection)) => Err(rejection.into()),
-        result => Ok(result.is_ok()),
+        result => Ok(result.is_ok() && is_leading()),
     }
 }
 
@@ -248,7 +257,7 @@ mod tests {
                 history,
                 committed_length,
             },
-            last_handles: Vec::new(),
+            handles: Vec::new(),
         })
     }
 
@@ -294,7 +303,7 @@ mod tests {
     #[test]
     fn a_fork_with_a_later_term_does_not_outweigh_most_logs() {
         // Log formats 1 and 2 record no commit index.
-        for [current_length, fork_length] in [[25, 45], [0, 0]] {
+        for [current_length, fork_length] in [[25, 45], [0, 0], [0, 45], [25, 0]] {
             let current = create_summary(&[(1, 10), (2, 30)], current_length);
             let fork = create_summary(&[(1, 20), (7, 50)], fork_length);
             assert_eq!(select_holder(&[&fork, &current, &current], false), Some(1));
@@ -306,11 +315,30 @@ mod tests {
         let [current, fork] = [30, 50].map(|index| {
             let handle = RunHandle::new(2, &Submission::new(RunSpec::new("model.m", "")));
             create_summary(&[(1, index)], 0).map(|summary| LegacySummary {
-                last_handles: vec![handle],
+                handles: vec![handle],
                 ..summary
             })
         });
         assert_eq!(select_holder(&[&fork, &current, &current], false), Some(1));
+    }
+
+    /// The logs have equal terms and 4 common entries, and only the fork has a snapshot.
+    #[test]
+    fn one_fork_does_not_outweigh_five_logs_without_a_commit_index() {
+        let [current, fork] =
+            [(9, 0, 2), (99, 64, 90)].map(|(index, committed_length, last_id)| {
+                let create_handle =
+                    |id| RunHandle::new(id, &Submission::new(RunSpec::new("model.m", "")));
+                create_summary(&[(1, index)], committed_length).map(|summary| LegacySummary {
+                    handles: (2..=last_id).map(create_handle).collect(),
+                    ..summary
+                })
+            });
+        for (fork_index, expected) in [(0, 1), (1, 5), (5, 1)] {
+            let mut logs = [&current; 6];
+            logs[fork_index] = &fork;
+            assert_eq!(select_holder(&logs, false), Some(expected));
+        }
     }
 
     #[test]

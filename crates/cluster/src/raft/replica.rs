@@ -232,11 +232,17 @@ impl Replica {
 
     /// Whether this node leads, and has applied an entry of its term.
     pub fn has_applied_own_entry(&self) -> bool {
+        self.get_established_vote().is_some()
+    }
+
+    /// Returns the vote by which this node leads, once it has applied an entry of that term.
+    pub fn get_established_vote(&self) -> Option<Vote> {
         let metrics = self.raft.metrics();
         let metrics = metrics.borrow_watched();
-        metrics.state == ServerState::Leader
+        let is_established = metrics.state == ServerState::Leader
             && (metrics.last_applied)
-                .is_some_and(|log_id| log_id.leader_id == metrics.vote.leader_id)
+                .is_some_and(|log_id| log_id.leader_id == metrics.vote.leader_id);
+        is_established.then_some(metrics.vote)
     }
 
     /// Records a sign of life of the leader `vote`.

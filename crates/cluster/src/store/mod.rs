@@ -42,8 +42,10 @@ const FORMAT_VERSION: u32 = 4;
 pub const LOCAL_OWNER: &str = "local runs";
 /// The ids that such a log has deleted.
 pub const DELETED_RECORD: &str = "deleted";
-/// Describes the log of an earlier release that a node's log continues.
-pub const LEGACY_LOG_RECORD: &str = "legacy_log";
+/// Marks the log of a member whose cluster an earlier release has created.
+pub const UPGRADE_RECORD: &str = "upgrade";
+/// The first word of the owner of a member's log. Earlier releases used "node".
+pub const MEMBER_OWNER_PREFIX: &str = "member";
 const MAX_RESERVE_BYTES: u64 = 256 << 20;
 const CACHE_BYTES: usize = 1 << 20;
 /// redb reports this progress only before it rolls back a one-phase commit with a bad checksum.

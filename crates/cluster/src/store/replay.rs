@@ -1,13 +1,13 @@
 //! Computes the state of a node's log, of any format, without starting the node.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use redb::ReadableTable;
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 use super::legacy::{Importer, LegacyCommand, LegacyState};
 use super::tables::ENTRIES;
-use super::{LEGACY_LOG_RECORD, Store, decode_row};
+use super::{MEMBER_OWNER_PREFIX, Store, UPGRADE_RECORD, decode_row};
 use crate::config::LEGACY_LOG_FILE_NAME;
 use crate::log::{Command, LogState};
 
@@ -86,24 +86,29 @@ fn apply_entry(importer: &mut Importer, state: &mut LogState, row: &[u8]) -> Res
     Ok(())
 }
 
-/// Fails if the log is to continue that of an earlier release, but may still lack its runs.
+/// Fails if a member's log is empty, or is to continue that of an earlier release but may still lack its runs.
 fn check_migration(store: &Store) -> Result<()> {
     let snapshot: Option<(IgnoredAny, Applied<IgnoredAny>)> = store.read_record("snapshot")?;
-    if store
-        .read_record::<IgnoredAny>(LEGACY_LOG_RECORD)?
-        .is_none()
+    let entries = store.begin_read()?.open_table(ENTRIES)?;
+    // The first start can end before it has written `UPGRADE_RECORD`.
+    let is_empty = snapshot.is_none() && entries.first()?.is_none();
+    ensure!(
+        !(is_empty && store.read_owner()?.starts_with(MEMBER_OWNER_PREFIX)),
+        "it has no entry; use the log of another node, or {LEGACY_LOG_FILE_NAME} during an upgrade"
+    );
+    if store.read_record::<IgnoredAny>(UPGRADE_RECORD)?.is_none()
         || snapshot.is_some_and(|(_, applied)| applied.is_migrated)
     {
         return Ok(());
     }
-    for row in store.begin_read()?.open_table(ENTRIES)?.iter()? {
+    for row in entries.iter()? {
         let entry: Entry<IgnoredAny> = decode_row(row?.1.value())?;
         if matches!(entry.payload, EntryPayload::Normal(payload) if payload.migration.is_some()) {
             return Ok(());
         }
     }
     bail!(
-        "its node has not completed the upgrade; its runs are in that node's {LEGACY_LOG_FILE_NAME}"
+        "its node has not completed the upgrade; the runs are in the nodes' {LEGACY_LOG_FILE_NAME}"
     )
 }
 

@@ -3,6 +3,9 @@
 //! Each fixture has added node 3 and removed node 1. Its `backup` is from node 2, before both changes.
 
 use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
 
 use crate::local_cluster::{CLUSTER, TestCluster};
 use crate::node_changes::{copy_cluster_files, wait_for_log_line};
@@ -170,12 +173,100 @@ fn the_status_names_an_old_log_whose_runs_were_not_migrated() {
 #[test]
 fn a_restore_refuses_a_log_whose_migration_is_incomplete() {
     let (sandbox, _) = prepare_fixture(VERSION_2_FIXTURE);
-    let cluster = TestCluster::start_members(&sandbox, &[0]);
-    wait_for_log_line(&sandbox, 0, "started");
+    assert_restore_is_refused(&sandbox, "started");
+}
+
+#[test]
+fn a_restore_refuses_the_log_of_a_node_that_could_not_copy_its_old_log() {
+    let (sandbox, _) = prepare_fixture(VERSION_2_FIXTURE);
+    sandbox.write_file("cluster/node-0/log-copy", "");
+    assert_restore_is_refused(&sandbox, "File exists");
+}
+
+/// Restores the log that node 0 has once it has printed `log_line`.
+fn assert_restore_is_refused(sandbox: &Sandbox, log_line: &str) {
+    let cluster = TestCluster::start_members(sandbox, &[0]);
+    wait_for_log_line(sandbox, 0, log_line);
     let log_path = cluster.get_log_path(0);
     drop(cluster);
     let new_sandbox = Sandbox::new("");
     let cluster = TestCluster::start(&new_sandbox, 1);
     let output = cluster.run_command(&format!("cluster restore {}", log_path.display()), 2);
     assert_contains(output["error"].as_str().unwrap(), "log.legacy.redb");
+}
+
+#[test]
+fn a_second_upgrade_names_the_node_that_has_missed_the_downgrade() {
+    let (sandbox, expected) = prepare_fixture(VERSION_2_FIXTURE);
+    let mut cluster = TestCluster::start_members(&sandbox, &MEMBERS);
+    wait_for_voters(&mut cluster.create_client(), 3);
+    MEMBERS.into_iter().for_each(|node| cluster.kill_node(node));
+    for node in [0, 3] {
+        let path = cluster.get_log_path(node);
+        fs::rename(path.with_file_name("log.legacy.redb"), path).unwrap();
+    }
+    MEMBERS
+        .into_iter()
+        .for_each(|node| cluster.restart_node(node));
+    wait_for_log_line(&sandbox, 0, "node 2 has the log of a previous upgrade");
+    cluster.kill_node(2);
+    wipe_node(&sandbox, 2);
+    cluster.restart_node(2);
+    assert_runs(&cluster, &expected);
+}
+
+#[test]
+fn a_node_refuses_two_logs_of_an_earlier_release() {
+    let (sandbox, _) = prepare_fixture(VERSION_2_FIXTURE);
+    let path = sandbox.get_path("cluster/node-2/log.redb");
+    fs::copy(&path, path.with_file_name("log.legacy.redb")).unwrap();
+    let arguments = format!("worker --node 2 --data-dir cluster/node-2 {CLUSTER}");
+    assert_contains(
+        &sandbox.run_command(&arguments, 2).stderr,
+        "move the older one",
+    );
+}
+
+/// A named pipe delays the first leader's read of its old log until that node leads again.
+#[test]
+fn the_migration_of_a_deposed_leader_does_not_undo_a_deletion() {
+    let (sandbox, _) = prepare_fixture(VERSION_2_FIXTURE);
+    let mut cluster = TestCluster::start_members(&sandbox, &[0]);
+    wait_for_log_line(&sandbox, 0, "started");
+    let path = cluster.get_log_path(0).with_file_name("log.legacy.redb");
+    let content = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    assert!(
+        Command::new("mkfifo")
+            .arg(&path)
+            .status()
+            .unwrap()
+            .success()
+    );
+    [2, 3]
+        .into_iter()
+        .for_each(|node| cluster.restart_node(node));
+    let is_copying = || {
+        path.with_file_name("log-copy")
+            .read_dir()
+            .is_ok_and(|mut entries| entries.next().is_some())
+    };
+    wait_until(is_copying);
+    cluster.signal_node(0, Signal::STOP);
+    cluster.run_command("delete 1 --timeout 90s", 0);
+    // An active run would delay the handover to the coordinator.
+    let mut client = cluster.create_client();
+    for run in client.get_status().unwrap().queue {
+        client.cancel_run(run.handle).unwrap();
+    }
+    let list_ids = || {
+        let runs = cluster.create_client().list_runs(usize::MAX).unwrap();
+        Vec::from_iter(runs.iter().map(|run| run.id))
+    };
+    let expected_ids = list_ids();
+    cluster.signal_node(0, Signal::CONT);
+    wait_until(|| cluster.run_command("cluster status", 0)["leader"]["node_id"] == 0);
+    fs::write(&path, content).unwrap();
+    wait_until(|| !is_copying());
+    assert_eq!(list_ids(), expected_ids);
 }

@@ -12,7 +12,7 @@ use rustix::process::Signal;
 
 use crate::local_cluster::{CLUSTER, TestCluster, assert_same_result};
 use crate::relay::{Direction, MtuProxy};
-use crate::support::{COUNTER, OUTBOX, Sandbox, assert_contains, wait_until};
+use crate::support::{COUNTER, ChildGuard, OUTBOX, Sandbox, assert_contains, wait_until};
 
 fn create_submission() -> Submission {
     Submission::new(RunSpec::new("model.m", COUNTER))
@@ -312,9 +312,13 @@ fn a_leader_that_clients_cannot_reach_hands_over() {
         &text[..text.rfind("[[nodes]]").unwrap()],
     );
     let mut cluster = TestCluster::start_with_options(&sandbox, "");
-    let mut client = cluster.create_client();
-    let handle = client.submit_run(&create_submission()).unwrap();
-    let run = client.cancel_run(handle).unwrap().run;
+    // A worker that remained would report the leader too.
+    sandbox.run_command(&format!("cluster token worker.token {CLUSTER}"), 0);
+    let arguments =
+        "worker --token-file worker.token --listen 127.0.0.1:0 --data-dir worker --threads 1";
+    let worker = ChildGuard(sandbox.create_command(arguments).spawn().unwrap());
+    let run = save_run(&mut cluster.create_client());
+    drop(worker);
     (0..3).for_each(|node| cluster.kill_node(node));
     // Node 0 campaigns first, and listens on a host that the cluster file lacks.
     let address = cluster.get_address(0).replace(".1:", ".9:");

@@ -23,7 +23,18 @@ for each run. The one-thread cases ran at the same time, as separate processes. 
 
 The ranges of every slower case overlap. The 27 to 31 s against 21 to 23 s that a loaded machine had shown for the cluster were noise.
 The wipe led to [a rule for sharing a lost range](../bugs/engine/many-losses-drop-healthy-shards.md#on-an-idle-machine).
-The one case with a `VIEW`, Kafka, exited with 2 at once in both builds, so the cost of checking a view is not measured here.
+
+The one case with a `VIEW` lacked its `--library` there. So two such models ran later, alternately, on 8 threads of a shared machine. These are user CPU seconds.
+
+| Model with a `VIEW` | States | `9e36f784` | `bb78297c` |
+|---|---|---|---|
+| Kafka 3.5 | 2,366,217 | 6.35, 6.55, 6.56 | 6.68, 6.50, 7.11 |
+| Nano, medium | 530,587 | 2.93, 2.97, 2.96 | 13.96, 14.19, 12.89 |
+| The same without `TypeInvariant` | | 2.47 | 2.75 |
+
+**Nano takes 4.7 times as long, and this is not fixed.** Its type invariant reads a hidden variable, so it is [appended to the view](doubts.md) and evaluated for every successor.
+That explains about three times the invariant's earlier 0.5 s, but not 11 s. The profile is led by the evaluator's membership tests, and the run reports that the values which the view reads rarely recur.
+The untested guess is that the view is memoized as a whole, which loses the invariant's own cache.
 
 ## Sets of states against `b8ecdee`
 

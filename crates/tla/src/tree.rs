@@ -150,6 +150,20 @@ macro_rules! define_child_visitor {
 }
 
 impl Expr {
+    /// Returns `record` and the field name if this is written as `record.field`. Unlike a key in brackets, the
+    /// name ends the expression.
+    pub fn split_field_selection(&self) -> Option<(&Expr, &Value)> {
+        match &self.kind {
+            ExprKind::Builtin(Builtin::Apply, operands)
+                if let ExprKind::Constant(name @ Value::String(_)) = &operands[1].kind
+                    && operands[1].span.end == self.span.end =>
+            {
+                Some((&operands[0], name))
+            }
+            _ => None,
+        }
+    }
+
     pub fn new(kind: ExprKind, span: Span) -> Self {
         Self { kind, span }
     }

@@ -627,7 +627,7 @@ fn assert_unused_error_is_reported(invariant: &str) {
     let body = format!("VARIABLE n\nInit == n = 0\nNext == n' = n\nTest == {invariant}");
     let sandbox = create_sandbox(&body, "INIT Init NEXT Next INVARIANT Test");
     let output = sandbox.create_command("check Main.tla").output().unwrap();
-    assert!(!output.status.success(), "the error is not reported");
+    assert_eq!(output.status.code(), Some(1), "the error is not reported");
 }
 
 #[test]
@@ -637,8 +637,7 @@ fn known_issue_an_unused_value_of_a_function_under_tlceval_is_evaluated() {
 }
 
 #[test]
-#[should_panic(expected = "the error is not reported")]
-fn known_issue_the_domain_of_a_selected_field_needs_its_values() {
+fn the_domain_of_a_selected_field_needs_its_values() {
     assert_unused_error_is_reported(r"DOMAIN [a |-> [key \in {1} |-> 1 \div n]].a = {1}");
 }
 

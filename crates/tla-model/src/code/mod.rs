@@ -30,6 +30,8 @@ pub struct Node {
     pub is_symbolic: bool,
     /// A function that an application does not evaluate as a whole.
     pub is_pointwise: bool,
+    /// The key of `record.field`. Unlike a key in brackets, it does not defer the functions in `record`.
+    pub is_field_name: bool,
 }
 
 /// What a node depends on.

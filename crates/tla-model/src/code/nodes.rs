@@ -163,6 +163,7 @@ pub fn create_node(kind: NodeKind) -> Code {
         facts: derive_facts(&kind),
         is_symbolic: is_symbolic(&kind),
         is_pointwise: is_pointwise(&kind),
+        is_field_name: false,
         kind,
     })
 }
@@ -173,6 +174,13 @@ pub fn create_builtin(builtin: Builtin, operands: impl Into<Vec<Code>>) -> Code 
 
 pub fn create_constant(value: Value) -> Code {
     create_node(NodeKind::Constant(value))
+}
+
+pub fn create_field_name(name: Value) -> Code {
+    Arc::new(Node {
+        is_field_name: true,
+        ..Arc::into_inner(create_constant(name)).expect("a new node has one reference")
+    })
 }
 
 /// Creates a node that binds the registers from `first_register` on, and that also depends on
@@ -192,6 +200,7 @@ pub fn finish_node(
         access_path: AccessPath::from_kind(&kind),
         is_symbolic: is_symbolic(&kind),
         is_pointwise: is_pointwise(&kind),
+        is_field_name: false,
         kind,
         facts,
     });

@@ -15,7 +15,7 @@ use fleetcheck_tla::{
 use itertools::Itertools;
 
 use crate::code::nodes::{
-    create_builtin, create_constant, create_node, finish_node, remove_caches,
+    create_builtin, create_constant, create_field_name, create_node, finish_node, remove_caches,
 };
 use crate::code::{Code, Facts, NodeKind, Register, Routines, Update};
 use crate::fault::grow_stack;
@@ -228,6 +228,11 @@ impl<'a> Compiler<'a> {
             ExprKind::Let(definitions, body) => {
                 let environment = environment.add_scope(Entries::Definitions(definitions));
                 return self.compile_scope(body, &environment, context);
+            }
+            _ if let Some((record, name)) = expression.split_field_selection() => {
+                let record = self.compile_expression(record, environment, context)?;
+                let name = create_field_name(import_value(&mut self.store, name));
+                NodeKind::Builtin(Builtin::Apply, vec![record, name])
             }
             ExprKind::Builtin(builtin, operands) => {
                 match builtins::compile_action_builtin(self, expression, environment, context)? {

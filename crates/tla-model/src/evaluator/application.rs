@@ -119,16 +119,16 @@ fn apply_pointwise(
         .or_else(|| enter_item(evaluator, function, keys, &apply_keys))
 }
 
-/// Runs `visit` on the node of the item of `function` at `keys`, which may be an infinite set. Fails with
-/// `fault` unless constructors lead to that node.
+/// Runs `visit` on the node of the item of `function` at `keys`, which may be an infinite set, and on its
+/// constructor. Fails with `fault` unless constructors lead to that node.
 pub(super) fn enter_applied_item<T>(
     evaluator: &mut Evaluator,
     (function, keys): (&Node, &[Value]),
     fault: Fault,
-    visit: &dyn Fn(&mut Evaluator, &Node) -> Fallible<T>,
+    visit: &dyn Fn(&mut Evaluator, &Node, &Node) -> Fallible<T>,
 ) -> Fallible<T> {
     let descend = |evaluator: &mut Evaluator, item: &Node, keys: &[Value]| match keys {
-        [] => visit(evaluator, item),
+        [] => visit(evaluator, item, function),
         _ => enter_applied_item(evaluator, (item, keys), fault, visit),
     };
     calls::enter_reference(evaluator, function, |it, body| descend(it, body, keys))
@@ -136,8 +136,8 @@ pub(super) fn enter_applied_item<T>(
         .unwrap_or(Err(fault))
 }
 
-/// Evaluates `DOMAIN function`. As in TLC, a function constructor needs no values if an application selects it,
-/// which `is_selected` tells.
+/// Evaluates `DOMAIN function`. As in TLC, a function constructor needs no values if it is an item of a tuple or
+/// record within the left operand of `[key]`, which `is_selected` tells.
 #[inline(always)]
 pub(super) fn evaluate_keys(
     evaluator: &mut Evaluator,
@@ -168,12 +168,16 @@ fn evaluate_partial_keys(
         NodeKind::Record(domain, _) if is_selected => {
             check_item(evaluator, function).map(|()| *domain)
         }
-        NodeKind::Builtin(Builtin::Apply, _) => enter_applied_item(
-            evaluator,
-            (function, &[]),
-            Fault::Evaluation,
-            &|it, item| descend(it, item, true),
-        ),
+        NodeKind::Builtin(Builtin::Apply, operands) => {
+            if operands[1].is_field_name {
+                descend(evaluator, &operands[0], is_selected)?;
+            }
+            let visit = |evaluator: &mut Evaluator, item: &Node, container: &Node| {
+                let is_body = matches!(container.kind, NodeKind::Binder(..));
+                descend(evaluator, item, is_selected || !is_body)
+            };
+            enter_applied_item(evaluator, (function, &[]), Fault::Evaluation, &visit)
+        }
         _ => match evaluator.find_inner_node(function)? {
             Some(inner) => descend(evaluator, inner, is_selected),
             None => calls::enter_reference(evaluator, function, |it, body| {

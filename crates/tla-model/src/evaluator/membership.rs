@@ -83,7 +83,7 @@ fn test_failed_set(
             .map(|_| true),
     };
     if fault.is_limit() && matches!(set.kind, NodeKind::Builtin(Builtin::Apply, _)) {
-        return enter_applied_item(evaluator, (set, &[]), fault, &visit);
+        return enter_applied_item(evaluator, (set, &[]), fault, &|it, item, _| visit(it, item));
     }
     calls::enter_thunk(evaluator, set, visit).unwrap_or(Err(fault))
 }

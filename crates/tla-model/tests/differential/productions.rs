@@ -192,6 +192,7 @@ pub fn list_failing_productions(kind: Type) -> &'static [&'static str] {
             "(UNION {$T, $T})",
             "(DOMAIN <<$I, [%P \\in $T |-> 2 \\div $I]>>[2])",
             "(DOMAIN [%P \\in $T |-> 2 \\div $I])",
+            "(DOMAIN [item |-> [%P \\in $T |-> 2 \\div $I]].item)",
         ],
         Messages => &["{$I}", "{$M, $M}", "($S \\cap $S)", "($S \\ $S)"],
         Queue => &["[$Q EXCEPT !.round = 1]", "<<$H>>"],

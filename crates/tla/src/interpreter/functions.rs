@@ -105,8 +105,8 @@ fn multiply_bounds(bounds: &[Bound], environment: Environment) -> Result<Value> 
     }
 }
 
-/// `DOMAIN function`. As in TLC, a function constructor needs no values if an application selects it, which
-/// `is_selected` tells.
+/// `DOMAIN function`. As in TLC, a function constructor needs no values if it is an item of a tuple or record
+/// within the left operand of `[key]`, which `is_selected` tells.
 pub fn evaluate_domain(
     function: &Expr,
     is_selected: bool,
@@ -129,8 +129,12 @@ pub fn evaluate_domain(
             Vec::from_iter((1..=items.len() as i32).map(Value::Int))
         }
         _ => {
-            return enter_applied_item(function, environment, &|it, inner| {
-                evaluate_domain(it, true, inner)
+            if let Some((record, _)) = function.split_field_selection() {
+                evaluate_domain(record, is_selected, environment)?;
+            }
+            return enter_applied_item(function, environment, &|it, container, inner| {
+                let is_body = matches!(container.kind, ExprKind::Binder(..));
+                evaluate_domain(it, is_selected || !is_body, inner)
             })
             .or_else(|| {
                 enter_selection(function, environment, |it, inner| {
@@ -161,22 +165,22 @@ fn is_cached(function: &Expr, environment: Environment) -> bool {
         })
 }
 
-/// Runs `visit` on the expression that `application` selects, if constructors lead to one. So the item of
-/// a function or record may be an infinite set.
+/// Runs `visit` on the expression that `application` selects and its constructor, if constructors lead to one.
+/// So the item of a function or record may be an infinite set.
 pub fn enter_applied_item<T>(
     application: &Expr,
     environment: Environment,
-    visit: &dyn Fn(&Expr, Environment) -> Result<T>,
+    visit: &dyn Fn(&Expr, &Expr, Environment) -> Result<T>,
 ) -> Option<Result<T>> {
     fn descend<T>(
         function: &Expr,
         keys: &[Value],
         environment: Environment,
-        visit: &dyn Fn(&Expr, Environment) -> Result<T>,
+        visit: &dyn Fn(&Expr, &Expr, Environment) -> Result<T>,
     ) -> Result<Option<T>> {
         let visit_item = &mut |item: &Expr, keys: &[Value], inner: Environment| {
             inner.evaluator.run_nested(item.span, || match keys {
-                [] => visit(item, inner).map(Some),
+                [] => visit(item, function, inner).map(Some),
                 _ => descend(item, keys, inner, visit),
             })
         };

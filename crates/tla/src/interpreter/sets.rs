@@ -133,7 +133,8 @@ fn contains_all_explicitly(set: &Expr, values: &[Value], environment: Environmen
         Ok(elements) => test_all(values, |it| test_membership(it, &elements)),
         Err(error) if !error.is_limit() && are_listed(set, values, environment)? => Ok(true),
         Err(error) if error.kind == ErrorKind::Unsupported => {
-            let visit = |item: &Expr, inner: Environment| contains_all(item, values, inner);
+            let visit =
+                |item: &Expr, _: &Expr, inner: Environment| contains_all(item, values, inner);
             enter_applied_item(set, environment, &visit).unwrap_or(Err(error))
         }
         Err(error) => Err(error),

@@ -18,6 +18,6 @@ SortSeq(s, Op(_, _)) == _SortSeq(s, Op)
 RandomElement(S) == _Unsupported("RandomElement")
 Any == _AnySet
 ToString(v) == _ToString(v)
-\* The tuple keeps a disjunction in v from being split into actions.
-TLCEval(v) == <<v>>[1]
+\* The tuple keeps a disjunction in v from being split into actions. Unlike [1], _Head evaluates all of v.
+TLCEval(v) == _Head(<<v>>)
 ====

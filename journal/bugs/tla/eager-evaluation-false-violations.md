@@ -2,7 +2,7 @@
 
 - **Found by:** The 1,404 regression tests of tlaplus/model-checker-hardening, with deadlock detection off. TLC verifies 482. Of those, 45 gave a violation and 4 an internal error.
 - **Causes:** Four expressions were evaluated where TLC needs no value.
-  1. `TLCEval`, `TLCCache` and `TLCNoOp` were identities, so a disjunction in them was split into actions. They now select from a tuple, which keeps infinite sets usable.
+  1. `TLCEval`, `TLCCache` and `TLCNoOp` were identities, so a disjunction in them was split into actions. They now select from a tuple, which keeps infinite sets usable. `TLCEval` later [became strict](tlceval-partial-function.md).
   2. Every predicate of a temporal formula ran in every state. A junction is now reduced to an operand that decides it without reading a variable; the interpreter tests that by evaluating without a state.
   3. `DOMAIN` needed all values of a function that an application selects. Both evaluators now fall back to its bounds. `DOMAIN` of a bare constructor still fails, as in TLC.
   4. The interpreter did not select an item through a prime, and the compiled code did.

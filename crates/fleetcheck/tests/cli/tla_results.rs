@@ -631,9 +631,14 @@ fn assert_unused_error_is_reported(invariant: &str) {
 }
 
 #[test]
-#[should_panic(expected = "the error is not reported")]
-fn known_issue_an_unused_value_of_a_function_under_tlceval_is_evaluated() {
+fn an_unused_value_of_a_function_under_tlceval_is_evaluated() {
     assert_unused_error_is_reported(r"TLCEval([key \in {n, 1} |-> 1 \div key])[1] = 1");
+}
+
+#[test]
+#[should_panic(expected = "the error is not reported")]
+fn known_issue_a_function_beside_a_selected_field_is_evaluated() {
+    assert_unused_error_is_reported(r"[a |-> 1, b |-> [key \in {1} |-> 1 \div n]].a = 1");
 }
 
 #[test]

@@ -647,8 +647,15 @@ fn the_domain_of_a_selected_field_needs_its_values() {
 }
 
 #[test]
-#[should_panic(expected = "does not replay")]
-fn known_issue_an_undefined_predicate_of_a_violated_property_is_a_violation() {
-    let body = "VARIABLE n\nInit == n = 0\nNext == n' = n\nTest == ~([](n > 0) => <<1>>[n] = 1)";
-    create_sandbox(body, "INIT Init NEXT Next PROPERTY Test").run_command("check Main.tla", 1);
+fn an_undefined_predicate_of_a_violated_property_is_a_violation() {
+    for next in ["n' = n", "n' = (n + 1) % 3"] {
+        let body = format!(
+            "VARIABLE n\nInit == n = 0\nNext == {next}\nSpec == Init /\\ [][Next]_n /\\ WF_n(Next)\n\
+             Test == ~([](n > 0) => <<1>>[n] = 1)"
+        );
+        let sandbox = create_sandbox(&body, "SPECIFICATION Spec PROPERTY Test");
+        let output = sandbox.run_command("check Main.tla --schedule-out schedule.json", 1);
+        crate::support::assert_contains(&output.stdout, "is not in the function's domain");
+        sandbox.run_command("replay Main.tla schedule.json", 1);
+    }
 }

@@ -199,6 +199,16 @@ impl<'a> Confirmation<'a> {
             exclude_violation: &|| Err("the search has found the violation".to_owned()),
         };
         let report = self.oracle.replay_schedule(&schedule, &options);
+        // A predicate of the property can be undefined on a lasso that violates it whatever its value is.
+        if let (Target::Lasso { .. }, Some(failure)) = (target, &report.violation)
+            && failure.kind == fleetcheck_frontend::PropertyKind::Assertion
+            && let Some(step_count) = failure.length
+        {
+            let mut prefix = counterexample.clone();
+            prefix.rules.truncate(step_count);
+            prefix.states.truncate(step_count + 1);
+            return self.confirm_target(&prefix, Target::Failure);
+        }
         let is_confirmed = |violation: &Violation| {
             report.outcome == ReplayStatus::Reproduced
                 && violation.length == Some(counterexample.rules.len())

@@ -2,9 +2,9 @@
 LOCAL INSTANCE TLC
 LOCAL INSTANCE Integers
 AssertEq(a, b) == a = b
-\* The tuples keep a disjunction from being split into actions.
-TLCNoOp(val) == <<val>>[1]
-TLCCache(expression, closure) == <<expression>>[1]
+\* The functions keep a disjunction from being split into actions. Unlike tuples, they spare DOMAIN no values.
+TLCNoOp(val) == [index \in {1} |-> val][1]
+TLCCache(expression, closure) == [index \in {1} |-> expression][1]
 AssertError(err, exp) == _Unsupported("AssertError")
 TLCGetOrDefault(key, defaultVal) == _Unsupported("TLCGetOrDefault")
 TLCGetAndSet(key, Op(_, _), val, defaultVal) == _Unsupported("TLCGetAndSet")

@@ -4,6 +4,7 @@
 - **Cause:** The [fix of eager evaluation](eager-evaluation-false-violations.md) spared the values of every selected function. 15 probes of TLC show a narrower rule: only the left operand of `[key]`
   is deferred. `.field` defers nothing, and neither does the body of an applied function constructor. So `[a |-> P]["a"]` passes, and `[a |-> P].a` and `[j \in {1} |-> P][1]` fail.
 - **Fix:** Both evaluators follow that rule. The tree has one node for both selections, so the spans tell them apart, and compiled code marks the key.
+  `TLCNoOp` and `TLCCache` selected from a tuple, which spared the values too. They now apply a function constructor.
 - **Rejected:** Sparing only the items of tuples. It needs no mark, but fails on `[a |-> P]["a"]`.
 - **Test:** The `domain of` cases in `values.txt` of `tla-conformance`, and a production of the differential generator.
 - **Remaining:** `[a |-> <<1>>, b |-> P].a` has a value here, with or without `DOMAIN`, because `b` is unused. TLC evaluates `b` and fails.

@@ -642,6 +642,16 @@ fn known_issue_a_function_beside_a_selected_field_is_evaluated() {
 }
 
 #[test]
+fn the_domain_of_a_function_under_tlcext_operators_needs_its_values() {
+    let function = r"[key \in {1} |-> 1 \div n]";
+    for call in [format!("NoOp({function})"), format!("Cache({function}, n)")] {
+        assert_unused_error_is_reported(&format!(
+            "LET Ext == INSTANCE TLCExt IN DOMAIN Ext!TLC{call} = {{1}}"
+        ));
+    }
+}
+
+#[test]
 fn the_domain_of_a_selected_field_needs_its_values() {
     assert_unused_error_is_reported(r"DOMAIN [a |-> [key \in {1} |-> 1 \div n]].a = {1}");
 }

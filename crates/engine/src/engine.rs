@@ -171,7 +171,9 @@ impl Participant for Engine {
     }
 
     fn request_handover(&self) {
-        self.is_leaving.store(true, Relaxed);
+        if !self.is_leaving.swap(true, Relaxed) {
+            tracing::info!("handing the shards over after this level");
+        }
     }
 
     fn run_round(&self, outbox: &dyn Outbox) -> Result<(), EngineError> {

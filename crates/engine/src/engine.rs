@@ -14,6 +14,7 @@ use crate::search::step::RoundStep;
 use crate::space::CompiledProblem;
 use crate::store::Storage;
 use crate::store::batch_store::BatchStore;
+use crate::store::chain_store::ChainStore;
 use crate::store::directory::RunDirectory;
 use crate::store::memory::MemoryBudget;
 use crate::work::stealing::ChunkQueue;
@@ -64,6 +65,7 @@ impl Engine {
         let storage = Storage {
             budget: Arc::new(budget),
             directory: directory.clone(),
+            chains: ChainStore::new(directory.clone()),
         };
         let compiled = CompiledProblem::new(problem, resources.identity, storage.budget.clone());
         let compiled = Arc::new(compiled?);

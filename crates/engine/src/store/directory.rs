@@ -1,6 +1,7 @@
 //! The directory of one member's files for one run, and its disk limit.
 
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{fs, io};
 
@@ -23,6 +24,8 @@ pub struct RunDirectory {
     limit: u64,
     file_sizes: Mutex<HashMap<PathBuf, u64>>,
     used_bytes: AtomicU64,
+    /// Deletes optional data.
+    reclaimer: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 fn get_free_bytes(path: &Path) -> io::Result<u64> {
@@ -46,7 +49,13 @@ impl RunDirectory {
             path,
             file_sizes: Mutex::new(file_sizes),
             used_bytes: AtomicU64::new(used_bytes),
+            reclaimer: OnceLock::new(),
         }
+    }
+
+    /// `reclaimer` is called when required data lacks space.
+    pub fn set_reclaimer(&self, reclaimer: Box<dyn Fn() + Send + Sync>) {
+        self.reclaimer.get_or_init(|| reclaimer);
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -69,6 +78,17 @@ impl RunDirectory {
 
     /// Accounts for the growth of the file at `path` to `size`, or refuses it.
     pub fn reserve_space(&self, path: &Path, size: u64, importance: Importance) -> io::Result<()> {
+        let result = self.try_reserve_space(path, size, importance);
+        match self.reclaimer.get() {
+            Some(reclaim) if result.is_err() && importance == Importance::Required => {
+                reclaim();
+                self.try_reserve_space(path, size, importance)
+            }
+            _ => result,
+        }
+    }
+
+    fn try_reserve_space(&self, path: &Path, size: u64, importance: Importance) -> io::Result<()> {
         let free_bytes = self.run_in_directory(|| get_free_bytes(&self.path))?;
         let mut file_sizes = self.file_sizes.lock();
         let growth = size.saturating_sub(file_sizes.get(path).copied().unwrap_or(0));
@@ -104,13 +124,16 @@ impl RunDirectory {
         (self.used_bytes).fetch_sub(file_sizes.remove(path).unwrap_or(0), Relaxed);
     }
 
+    pub fn list_file_names(&self) -> Vec<String> {
+        let file_sizes = self.file_sizes.lock();
+        let names = file_sizes.keys().filter_map(|path| path.file_name());
+        names.map(|name| name.to_string_lossy().into()).collect()
+    }
+
     /// Removes the files whose names satisfy `predicate`.
     pub fn remove_files(&self, predicate: impl Fn(&str) -> bool) {
-        let paths = Vec::from_iter(self.file_sizes.lock().keys().cloned());
-        for path in paths {
-            if predicate(&path.file_name().unwrap_or_default().to_string_lossy()) {
-                self.remove_file(&path);
-            }
+        for name in self.list_file_names().iter().filter(|name| predicate(name)) {
+            self.remove_file(&self.path.join(name));
         }
     }
 }

@@ -2,14 +2,19 @@
 
 pub mod archive;
 pub mod batch_store;
+pub mod block;
+pub mod chain;
+pub mod chain_store;
 pub mod checkpoint;
 mod chunk_index;
+pub mod copied_run;
 pub mod directory;
 pub mod history;
 pub mod inbox;
 pub mod memory;
 mod partitions;
 pub mod record_file;
+mod run;
 pub mod sender_log;
 pub mod shard;
 
@@ -20,6 +25,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use parking_lot::Mutex;
 
 use archive::Archive;
+use chain_store::ChainStore;
 use directory::RunDirectory;
 use history::History;
 use inbox::Inbox;
@@ -55,6 +61,7 @@ impl<S: StateSpace> OwnedShard<S> {
 pub struct Storage {
     pub budget: Arc<MemoryBudget>,
     pub directory: Option<Arc<RunDirectory>>,
+    pub chains: Arc<ChainStore>,
 }
 
 impl Storage {

@@ -1,8 +1,9 @@
 //! The computing thread of a member: it runs each step of the search in the space that the
 //! strategy selects.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -13,11 +14,12 @@ use crate::search::Search;
 use crate::search::ledger::{Ledger, LoggedLedger};
 use crate::search::progress::{describe_coverage, describe_progress};
 use crate::search::report::{Report, StepResult};
+use crate::search::shard_map::Sharding;
 use crate::search::step::RoundStep;
 use crate::space::CompiledProblem;
 use crate::store::Storage;
-use crate::store::batch_store::RoundBatches;
-use crate::store::checkpoint::{Checkpointer, Manifest, SavedShard};
+use crate::store::batch_store::{BatchStore, RoundBatches};
+use crate::store::checkpoint::Checkpointer;
 use crate::strategies::Strategies;
 use crate::work::executor::{Executor, RoundInput};
 use crate::work::stealing::ChunkQueue;
@@ -25,35 +27,31 @@ use crate::{
     Advance, Coverage, EngineError, LedgerEntry, Outbox, Progress, Resources, SearchOrder, Strategy,
 };
 
-/// The segments of one checkpoint are written for at most this long. The rest waits for the next.
-const MAX_CHECKPOINT_TIME: Duration = Duration::from_secs(1);
-/// The same for members that also write while they wait for each other.
-const MAX_SHARED_CHECKPOINT_TIME: Duration = Duration::from_millis(100);
-/// A waiting member writes for this long at a time.
-const IDLE_WRITE_TIME: Duration = Duration::from_millis(2);
+/// A member that runs rounds alone lets the others have its ledger after this time.
+const MAX_SOLO_TIME: Duration = Duration::from_secs(2);
 
 pub struct Driver {
-    /// First, so that its writer stops before the shards are dropped.
-    pub checkpointer: Option<Checkpointer>,
-    has_unsaved_levels: bool,
+    checkpointer: Option<Checkpointer>,
+    /// Every round saves, whatever the search has scheduled.
+    pub is_always_saving: bool,
     compiled: Arc<CompiledProblem>,
+    storage: Storage,
     strategies: Strategies,
     planner: MemberPlanner,
-    /// The strategy of `executor`, `saved_shards` and the checkpoint.
+    /// The strategy of `executor`.
     strategy: Arc<Strategy>,
-    /// `None` until this member has a part in the strategy.
+    /// `None` while this member has no part in the strategy.
     executor: Option<Box<dyn Executor>>,
-    saved_shards: Vec<SavedShard>,
+    /// The strategy and the shardings whose chains the member has kept.
+    retained: Option<(Arc<Strategy>, Sharding, Option<Sharding>)>,
     pub search: Search,
     logged: LoggedLedger,
     member: u32,
     pub round: u64,
     report: Report,
-    /// The time that all checkpoints have taken this thread.
-    write_time: Duration,
     /// This member has advanced `search` by itself in the current round.
     has_run_solo_rounds: bool,
-    pub is_leaving: Arc<AtomicBool>,
+    batches: Arc<BatchStore>,
     chunks: Arc<ChunkQueue>,
     pub progress: Arc<Mutex<Progress>>,
 }
@@ -63,39 +61,37 @@ impl Driver {
         compiled: &Arc<CompiledProblem>,
         resources: &Resources,
         storage: &Storage,
+        batches: &Arc<BatchStore>,
         chunks: &Arc<ChunkQueue>,
     ) -> Self {
-        let interval_ms = compiled.problem.tuning.checkpoint_interval_ms;
         let checkpointer = (storage.directory.clone())
-            .map(|directory| Checkpointer::new(directory, compiled.fingerprint, interval_ms));
-        let manifest = checkpointer.as_ref().and_then(Checkpointer::read_manifest);
-        let manifest = manifest.unwrap_or_else(|| Manifest {
-            ledger: Ledger::new(Arc::new(Strategy {
+            .map(|directory| Checkpointer::new(directory, compiled.fingerprint));
+        let ledger = checkpointer.as_ref().and_then(Checkpointer::read_manifest);
+        let mut search = Search::default();
+        search.ledger = ledger.unwrap_or_else(|| {
+            Ledger::new(Arc::new(Strategy {
                 order: SearchOrder::Levels,
                 fingerprint: compiled.fingerprint,
                 ..Strategy::default()
-            })),
-            shards: Vec::new(),
+            }))
         });
-        let mut search = Search::default();
-        search.ledger = manifest.ledger;
         Self {
             checkpointer,
-            has_unsaved_levels: false,
+            is_always_saving: false,
             compiled: Arc::clone(compiled),
+            storage: storage.clone(),
             strategies: Strategies::new(compiled, resources, storage),
             planner: MemberPlanner::new(compiled, resources, &storage.budget),
             strategy: Arc::clone(&search.ledger.strategy),
             executor: None,
-            saved_shards: manifest.shards,
+            retained: None,
             search,
             logged: LoggedLedger::default(),
             member: 0,
             round: 0,
             report: Report::default(),
-            write_time: Duration::ZERO,
             has_run_solo_rounds: false,
-            is_leaving: Arc::default(),
+            batches: Arc::clone(batches),
             chunks: Arc::clone(chunks),
             progress: Arc::default(),
         }
@@ -125,10 +121,16 @@ impl Driver {
             None => self.report = self.run_step(outbox, batches)?,
             Some(member) if member != self.member => {
                 self.planner.cancel_screening();
-                self.discard_shards();
+                self.executor = None;
+                self.remove_obsolete_chains();
+                self.write_manifest(false);
             }
             Some(member) => {
-                while self.search.get_solo_member() == Some(member) {
+                let start = Instant::now();
+                let is_timed = !self.compiled.problem.tuning.ignore_speeds;
+                while self.search.get_solo_member() == Some(member)
+                    && !(is_timed && start.elapsed() > MAX_SOLO_TIME)
+                {
                     let report = self.run_step(outbox, &[])?;
                     self.advance_search(report)?;
                 }
@@ -149,10 +151,16 @@ impl Driver {
         outbox: &dyn Outbox,
         batches: &[Arc<RoundBatches>],
     ) -> Result<Report, EngineError> {
-        let strategy = Arc::clone(&self.search.ledger.strategy);
+        let (strategy, start) = (Arc::clone(&self.search.ledger.strategy), Instant::now());
         if self.strategy != strategy {
-            self.discard_shards();
-            self.strategy = strategy;
+            (self.executor, self.strategy) = (None, strategy);
+        }
+        self.remove_obsolete_chains();
+        let step = &self.search.step;
+        let is_save_due =
+            self.search.saves.is_due(step) || self.is_always_saving && step.may_save();
+        if is_save_due {
+            self.write_manifest(false);
         }
         if matches!(self.search.step, RoundStep::Plan { .. }) {
             let report = self.planner.run_round(&self.search, self.member)?;
@@ -167,19 +175,18 @@ impl Driver {
         }
         let executor = match &mut self.executor {
             Some(executor) => executor,
-            empty => {
-                let executor =
-                    (self.strategies).create_executor(&self.strategy, &mut self.saved_shards)?;
-                empty.insert(executor)
-            }
+            empty => empty.insert(self.strategies.create_executor(&self.strategy)?),
         };
         let (search, problem) = (&self.search, &self.compiled.problem);
+        let (store, round) = (&self.batches, self.round);
         let input = RoundInput {
             search,
             member: self.member,
             outbox,
             chunks: &self.chunks,
             batches,
+            take_early_batches: &|| store.take_early_batches(round),
+            is_save_due,
         };
         let is_new_level = matches!(search.step, RoundStep::Level(step) if !step.is_replay);
         let timeout = search.planning.get_level_timeout(&search.ledger, problem);
@@ -199,7 +206,7 @@ impl Driver {
         #[cfg(feature = "planted-faults")]
         crate::breakpoint::wait_at_breakpoint(search, &self.compiled)?;
         report.screening = self.planner.take_screening_report()?.map(Box::new);
-        (report.leaving_members).extend(self.is_leaving.load(Relaxed).then_some(self.member));
+        report.busy_micros = start.elapsed().as_micros() as u64;
         Ok(report)
     }
 
@@ -212,6 +219,8 @@ impl Driver {
             outbox,
             chunks: &self.chunks,
             batches: &[],
+            take_early_batches: &Vec::new,
+            is_save_due: false,
         };
         let executor = self.executor.as_mut().ok_or_else(describe_misuse)?;
         self.report.merge(executor.run_chunk(input, chunk)?)
@@ -228,7 +237,7 @@ impl Driver {
             round = self.round,
             step = self.search.step.get_name(),
             expanded = levels.iter().map(|level| level.1.count).sum::<u128>(),
-            write = self.write_time.as_micros(),
+            write = (self.executor.as_ref()).map_or(0, |it| it.get_save_time().as_micros()),
             "work"
         );
         std::mem::take(&mut self.report)
@@ -243,29 +252,35 @@ impl Driver {
         }
     }
 
-    /// Writes a little of what the next checkpoint needs, unless the search is too young to have one.
-    /// Returns whether more remains.
-    pub fn write_segments(&mut self) -> bool {
-        let ledger = &self.search.ledger;
-        let is_due = |checkpointer: &Checkpointer| {
-            !checkpointer.interval.is_zero()
-                && Duration::from_micros(2 * ledger.elapsed_micros) >= checkpointer.interval
-        };
-        let is_due = matches!(self.search.step, RoundStep::Level(_))
-            && self.checkpointer.as_ref().is_some_and(is_due);
-        let start = Instant::now();
-        let deadline = start + IDLE_WRITE_TIME;
-        let executor = self.executor.as_mut().filter(|_| is_due);
-        let shards = executor.and_then(|it| it.save_shards(&ledger.key, Some(deadline)));
-        self.write_time += start.elapsed();
-        shards.is_some() && Instant::now() >= deadline
+    /// Deletes the chains that no sharding of the ledger has, if those have changed.
+    fn remove_obsolete_chains(&mut self) {
+        let Ledger {
+            strategy,
+            sharding,
+            previous_sharding: previous,
+            ..
+        } = &self.search.ledger;
+        // Until an inventory has succeeded, the ledger may be older than the chains.
+        if matches!(self.search.step, RoundStep::Inventory)
+            || (self.retained.as_ref())
+                .is_some_and(|it| (&it.0, &it.1, &it.2) == (strategy, sharding, previous))
+        {
+            return;
+        }
+        let shardings = previous.iter().chain([sharding]);
+        let ids = BTreeSet::from_iter(shardings.flat_map(|it| it.list_chains(strategy)));
+        self.storage.remove_chains(|id| !ids.contains(id));
+        self.retained = Some((Arc::clone(strategy), sharding.clone(), previous.clone()));
     }
 
-    /// Drops the shards and the checkpoint, which the search no longer uses.
-    fn discard_shards(&mut self) {
-        (self.checkpointer.iter_mut()).for_each(Checkpointer::remove_checkpoint);
-        (self.executor.take().iter_mut()).for_each(|executor| executor.clear_shards());
-        self.saved_shards.clear();
+    /// See [`Checkpointer::write_manifest`] for `is_urgent`.
+    fn write_manifest(&mut self, is_urgent: bool) {
+        let is_urgent = is_urgent
+            || self.is_always_saving
+            || self.compiled.problem.tuning.checkpoint_interval_ms == Some(0);
+        if let Some(checkpointer) = &mut self.checkpointer {
+            checkpointer.write_manifest(&self.search.ledger, is_urgent);
+        }
     }
 
     pub fn advance_round(&mut self, report: Report) -> Result<Advance, EngineError> {
@@ -295,60 +310,30 @@ impl Driver {
     }
 
     fn advance_search(&mut self, report: Report) -> Result<(), EngineError> {
-        let level_count = match (&self.search.step, &report.result) {
-            _ if report.interruption.is_some() => None,
-            (RoundStep::Level(step), StepResult::Level(closed)) => {
-                Some(step.level + closed.levels.len() as u32)
-            }
-            (RoundStep::Install, _) => Some(u32::MAX),
-            _ => None,
-        };
         let compiled = self.compiled.select_problem(&self.search.ledger.strategy)?;
+        // Only these rounds have run on the shards of the map, and have checked what they received.
+        let is_committed = report.interruption.is_none()
+            && self.search.step.consumes_traffic()
+            && !matches!(self.search.step, RoundStep::Liveness(_));
+        let map = Arc::clone(&self.search.map);
         self.search.advance(report, &compiled)?;
         tracing::trace!(next = ?self.search.step, "closed a round");
-        let ledger = &self.search.ledger;
-        if let (Some(level_count), Some(executor)) = (level_count, &mut self.executor)
-            && self.strategy == ledger.strategy
+        if let Some(executor) = &mut self.executor
+            && is_committed
+            && Arc::ptr_eq(&map, &self.search.map)
         {
-            executor.complete_levels(level_count.min(ledger.get_level_count()));
-            self.has_unsaved_levels = true;
-        }
-        // The last levels are saved during liveness, which can take longer than the exploration.
-        let is_consistent =
-            level_count.is_some() || matches!(self.search.step, RoundStep::Liveness(_));
-        let is_shared = level_count.is_some() && self.search.map.get_sole_owner().is_none();
-        let shared_time = is_shared.then(|| Duration::from_micros(ledger.elapsed_micros));
-        let is_due = (self.checkpointer.as_ref()).is_some_and(|it| it.is_due(shared_time));
-        if is_consistent && is_due && self.has_unsaved_levels {
-            self.save_checkpoint(false);
+            executor.commit_position(self.search.committed);
         }
         self.publish_progress();
         Ok(())
     }
 
-    /// See [`Checkpointer::write_manifest`] for `is_urgent`.
-    pub fn save_checkpoint(&mut self, is_urgent: bool) {
-        let (Some(checkpointer), Some(executor)) = (&mut self.checkpointer, &mut self.executor)
-        else {
-            return;
-        };
-        let is_timed = is_urgent || !checkpointer.interval.is_zero();
-        let is_shared =
-            self.search.sends_flat_entries() && self.search.map.get_sole_owner().is_none();
-        let max_time = match is_shared && !is_urgent {
-            true => MAX_SHARED_CHECKPOINT_TIME,
-            false => MAX_CHECKPOINT_TIME,
-        };
-        let start = Instant::now();
-        let deadline = is_timed.then(|| start + max_time);
-        if self.strategy == self.search.ledger.strategy
-            && let Some(shards) = executor.save_shards(&self.search.ledger.key, deadline)
-        {
-            self.has_unsaved_levels = deadline.is_some_and(|deadline| Instant::now() >= deadline);
-            let ledger = self.search.ledger.clone();
-            checkpointer.write_manifest(Manifest { ledger, shards }, is_urgent);
+    /// Saves what the shards have committed, so that it survives the process.
+    pub fn save_checkpoint(&mut self) {
+        if let Some(executor) = &mut self.executor {
+            executor.save_shards();
         }
-        self.write_time += start.elapsed();
+        self.write_manifest(true);
     }
 
     pub fn describe_coverage(&self) -> Option<Coverage> {
@@ -370,7 +355,11 @@ impl Driver {
         *self.progress.lock() = Progress {
             ledger_tail,
             owned_state_count: ledger.scale_stored_count(stored_count),
-            is_handed_over: self.search.is_dispensable(self.member),
+            is_handed_over: !matches!(
+                self.search.step,
+                RoundStep::Inventory | RoundStep::Transfer | RoundStep::Install
+            ) && (self.search.map.shards.iter())
+                .all(|shard| shard.owner != self.member),
             ..describe_progress(&self.search, &self.compiled)
         };
     }

@@ -37,7 +37,6 @@ pub struct Engine {
     chunks: Arc<ChunkQueue>,
     progress: Arc<Mutex<Progress>>,
     is_stealing: AtomicBool,
-    is_leaving: Arc<AtomicBool>,
 }
 
 impl Engine {
@@ -72,24 +71,23 @@ impl Engine {
         storage.budget.lease.attach_search(&compiled.stop);
         let defers_chunks = compiled.problem.hooks.contains(Hook::DeferChunks);
         let chunks = Arc::new(ChunkQueue::new(resources.memory_limit, defers_chunks));
-        let driver = Driver::new(&compiled, &resources, &storage, &chunks);
+        let batches = BatchStore::new(storage.clone());
+        let driver = Driver::new(&compiled, &resources, &storage, &batches, &chunks);
         Ok(Self {
             progress: Arc::clone(&driver.progress),
-            is_leaving: Arc::clone(&driver.is_leaving),
             driver: Mutex::new(driver),
             compiled,
             memory: Arc::clone(&storage.budget.lease),
-            batches: BatchStore::new(storage),
+            batches,
             directory,
             chunks,
             is_stealing: AtomicBool::new(false),
         })
     }
 
-    /// Saves the closed levels now, as far as that takes under a second, so that a later engine
-    /// with the same resources resumes there.
+    /// Saves the committed pieces now, so that a later engine with the same resources resumes there.
     pub fn save_checkpoint(&self) {
-        self.driver.lock().save_checkpoint(true);
+        self.driver.lock().save_checkpoint();
     }
 
     /// Whether the next round leaves this member without shards, while others have some.
@@ -138,9 +136,7 @@ impl Engine {
     /// Makes a checkpoint due in every further round, so that a test does not depend on the clock.
     #[cfg(feature = "planted-faults")]
     pub fn clear_checkpoint_interval(&self) {
-        if let Some(checkpointer) = &mut self.driver.lock().checkpointer {
-            checkpointer.interval = std::time::Duration::ZERO;
-        }
+        self.driver.lock().is_always_saving = true;
     }
 }
 
@@ -163,19 +159,12 @@ impl Participant for Engine {
         self.batches.take_batches_before(u64::MAX);
         self.chunks.open_round(0);
         self.is_stealing.store(false, Relaxed);
-        self.is_leaving.store(false, Relaxed);
         self.compiled.stop.set_aborted(false);
         Ok(())
     }
 
     fn abort_epoch(&self) {
         self.compiled.stop.set_aborted(true);
-    }
-
-    fn request_handover(&self) {
-        if !self.is_leaving.swap(true, Relaxed) {
-            tracing::info!("handing the shards over after this level");
-        }
     }
 
     fn run_round(&self, outbox: &dyn Outbox) -> Result<(), EngineError> {
@@ -201,7 +190,7 @@ impl Participant for Engine {
         }
         let batches = self.batches.take_early_batches(driver.round);
         if batches.is_empty() {
-            return Ok(driver.write_segments());
+            return Ok(false);
         }
         self.check_resources(driver.insert_early_batches(&batches).map(|()| true))
     }
@@ -251,7 +240,7 @@ impl Participant for Engine {
         Progress {
             audited_percentage: progress.audited_percentage.map(|_| percentage as u8),
             state_count: progress.state_count.saturating_add(round_state_count),
-            is_handed_over: progress.is_handed_over && self.is_leaving.load(Relaxed),
+            is_handed_over: false,
             memory_bytes: measure_anonymous_bytes(),
             disk_bytes: (self.directory.as_ref()).map_or(0, |directory| directory.get_used_bytes()),
             ..progress

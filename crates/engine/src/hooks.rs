@@ -8,7 +8,9 @@ use fleetcheck_sets::Plan;
 pub enum Hook {
     /// Maps most entries into one narrow hash range.
     SkewedHash,
-    /// Plants a fault: the entries of an aborted level stay in the store.
+    /// Cuts levels into a few pieces, differently in each epoch.
+    RandomPieces,
+    /// Plants a fault: a level that was closed before its traffic was checked survives its epoch.
     SkipRollback,
     /// Makes `run_round` leave its chunks in the queue, so that a single-threaded simulator can
     /// interleave thieves with `Engine::take_deferred_chunk`.

@@ -215,7 +215,7 @@ pub trait Participant: Send + Sync {
     /// next. Each batch is delivered exactly once, in any order. Does not wait for computation.
     fn deliver_batch(&self, round: u64, batch: Vec<u8>) -> Result<(), EngineError>;
 
-    /// Inserts some of the batches that have been delivered, or writes part of a checkpoint, and returns
+    /// Inserts some of the batches that have been delivered, and returns
     /// whether more may remain. The computing thread may call it between `run_round` and `advance_round`.
     fn run_idle_work(&self) -> Result<bool, EngineError> {
         Ok(false)

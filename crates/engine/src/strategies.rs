@@ -10,7 +10,6 @@ use crate::space::CompiledProblem;
 use crate::space::flat::FlatSpace;
 use crate::space::layered::LayeredSpace;
 use crate::store::Storage;
-use crate::store::checkpoint::SavedShard;
 use crate::work::executor::Executor;
 use crate::work::member::ShardExecutor;
 use crate::{EngineError, Resources, Strategy};
@@ -43,11 +42,9 @@ impl Strategies {
         }
     }
 
-    /// On success, the executor takes over `saved_shards`.
     pub fn create_executor(
         &mut self,
         strategy: &Strategy,
-        saved_shards: &mut Vec<SavedShard>,
     ) -> Result<Box<dyn Executor>, EngineError> {
         let (storage, capacity) = (&self.storage.clone(), self.capacity);
         storage.budget.set_thread_count(match strategy.plan {
@@ -55,15 +52,8 @@ impl Strategies {
             Some(_) => self.set_thread_count,
         });
         if strategy.plan.is_none() {
-            let (space, saved_shards) =
-                (FlatSpace::new(&self.compiled), std::mem::take(saved_shards));
-            return Ok(Box::new(ShardExecutor::new(
-                space,
-                strategy,
-                storage,
-                capacity,
-                saved_shards,
-            )));
+            let space = FlatSpace::new(&self.compiled);
+            return Ok(Box::new(ShardExecutor::new(space, storage, capacity)));
         }
         let compiled = self.compiled.select_problem(strategy)?;
         let (model, plan) = (compiled.get_symbolic_model()?)
@@ -88,13 +78,6 @@ impl Strategies {
             (&storage.budget.lease, memory_limit),
             self.set_thread_count as usize,
         );
-        let saved_shards = std::mem::take(saved_shards);
-        Ok(Box::new(ShardExecutor::new(
-            space,
-            strategy,
-            storage,
-            capacity,
-            saved_shards,
-        )))
+        Ok(Box::new(ShardExecutor::new(space, storage, capacity)))
     }
 }

@@ -47,8 +47,6 @@ pub struct Balancer {
     pub capacities: Vec<Capacity>,
     /// 0 for the members that are not in use.
     pub weights: Vec<u64>,
-    /// The members that must get no shards. At least one member stays.
-    leaving_members: BTreeSet<usize>,
     total_weight: u64,
     pub used_count: u64,
     /// The search must grow by a quarter between two attempts to rebalance.
@@ -77,33 +75,19 @@ impl Balancer {
         }
     }
 
-    pub fn add_leaving_members(&mut self, mut members: Vec<u32>) {
-        members.sort_unstable();
-        for member in members {
-            if self.leaving_members.len() + 1 < self.capacities.len() {
-                self.leaving_members.insert(member as usize);
-            }
-        }
-    }
-
-    pub fn is_leaving(&self, member: usize) -> bool {
-        self.leaving_members.contains(&member)
-    }
-
     /// Whether `member` is known to be slower than its capacity suggests. Some member never is.
     pub fn is_slow(&self, member: usize) -> bool {
         (self.speed_factors.get(member)).is_some_and(|&factor| factor < 0.99)
     }
 
     pub fn has_spare_member(&self) -> bool {
-        (self.used_count as usize) < self.capacities.len() - self.leaving_members.len()
+        (self.used_count as usize) < self.capacities.len()
     }
 
     /// Uses `width` members, or more if the `owners` of shards are more. Returns the capacities in
     /// use.
     pub fn select_members(&mut self, width: usize, owners: BTreeSet<usize>) -> Vec<Capacity> {
-        let others = (0..self.capacities.len())
-            .filter(|member| !owners.contains(member) && !self.is_leaving(*member));
+        let others = (0..self.capacities.len()).filter(|member| !owners.contains(member));
         let others = Vec::from_iter(others.take(width.max(1).saturating_sub(owners.len())));
         let mut capacities = vec![Capacity::default(); self.capacities.len()];
         self.used_count = 0;
@@ -203,9 +187,9 @@ impl Balancer {
             }
             _ => (0, total),
         };
-        let piece_count = if first_level > 0 { 6 } else { 12 } * thread_count;
+        let part_count = if first_level > 0 { 6 } else { 12 } * thread_count;
         Some(MeasureShardsStep {
-            piece_size: (entry_count / piece_count).max(1),
+            part_size: (entry_count / part_count).max(1),
             first_level: first_level as u32,
             closes_next_level: is_flat,
         })

@@ -27,7 +27,7 @@ pub fn describe_execution(search: &Search, compiled: &CompiledProblem) -> Execut
     let is_long = planning.planning_seconds > 0.0 || search.ledger.elapsed_micros > 1_000_000;
     let thread_counts = balancer.capacities.iter().map(|member| member.thread_count);
     let width_cause = match &plan {
-        None if search.ledger.width == 0 && thread_counts.sum::<u32>() > 1 => {
+        None if search.ledger.sharding.width == 0 && thread_counts.sum::<u32>() > 1 => {
             Some("its levels are too small for more than one thread")
         }
         Some(plan) if !plan.has_key() && balancer.has_spare_member() => Some(

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::findings::{Candidate, Findings, Statistics};
 use super::level_report::LevelReport;
 use super::levels::{Level, Levels, PAGE_LENGTH, UNCOMPRESSED_LEVEL_COUNT};
-use super::shard_map::OwnershipKey;
+use super::position::{Position, WHOLE};
+use super::shard_map::Sharding;
+use super::step::LevelStep;
 use super::weight::Weight;
 use crate::error::ensure;
 use crate::{
@@ -16,12 +18,51 @@ use crate::{
     Strategy, count_ledger_levels, find_current_entries,
 };
 
+/// What the expanded pieces of a level have found. It is valid for the ledger's shard boundaries.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PartialLevel {
+    /// The end of the last piece.
+    pub fraction: u32,
+    /// The whole level, with the weight and the successor count of the pieces.
+    pub level: Level,
+    pub expanded: CountChecksum,
+    pub findings: Findings,
+}
+
+impl PartialLevel {
+    /// Checks that the level at `index`, which has `inserted` now, is that of the earlier pieces.
+    fn check_level(&self, index: usize, inserted: CountChecksum) -> Result<(), EngineError> {
+        let recorded = self.level.count_checksum;
+        ensure!(
+            recorded == inserted,
+            "ledger imbalance at level {index}: recorded {recorded:?}, but rebuilt {inserted:?}"
+        );
+        Ok(())
+    }
+}
+
+fn check_expansion(
+    index: usize,
+    inserted: CountChecksum,
+    expanded: CountChecksum,
+) -> Result<(), EngineError> {
+    ensure!(
+        expanded == inserted,
+        "ledger imbalance at level {index}: inserted {inserted:?}, but expanded {expanded:?}"
+    );
+    Ok(())
+}
+
 /// The closed levels of one strategy. They are a function of the problem and the strategy, so the
 /// longest ledger of the greatest strategy is valid for all members.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
     pub strategy: Arc<Strategy>,
     pub levels: Levels,
+    /// The pieces of the level after `levels`.
+    pub partial_level: PartialLevel,
+    /// No level follows `levels`.
+    pub is_explored: bool,
     pub total: CountChecksum,
     pub entry_count: u64,
     pub state_weight: Weight,
@@ -32,10 +73,9 @@ pub struct Ledger {
     pub violation: Option<Candidate>,
     /// The liveness properties that have been decided, which no recovery repeats.
     pub liveness: fleetcheck_liveness::Progress,
-    /// The number of members that the search uses; 0 while it has a single shard.
-    pub width: usize,
-    /// Selects the shard of a state in the flat space.
-    pub key: OwnershipKey,
+    pub sharding: Sharding,
+    /// Its chains are kept until those of `sharding` are likely to have copies.
+    pub previous_sharding: Option<Sharding>,
     /// For members that join or restart, and so lack a sample of their own.
     pub codec: Option<CodecSummary>,
     /// The duration of the levels.
@@ -67,6 +107,22 @@ impl Ledger {
 
     pub fn get_level_count(&self) -> u32 {
         self.levels.len() as u32
+    }
+
+    /// Returns the end of the last piece that has been checked and expanded.
+    pub fn get_position(&self) -> Position {
+        let level_count = self.get_level_count();
+        match self.partial_level.fraction {
+            0 => Position::new(level_count, WHOLE, 0),
+            fraction => {
+                let boundaries = self.sharding.compute_boundary_digest();
+                Position::new(level_count + 1, fraction, boundaries)
+            }
+        }
+    }
+
+    pub fn has_violation(&self) -> bool {
+        self.violation.is_some() || self.partial_level.findings.violation.is_some()
     }
 
     /// Converts a weight into a count. It is rounded up, since only a level of level order or a
@@ -117,23 +173,67 @@ impl Ledger {
         ))
     }
 
-    /// Checks the report of the levels from `first_level` on. New, non-empty levels are appended.
-    /// A level that was closed before must have exactly the same states.
-    pub fn close_levels(
+    /// Checks the report of a piece that the ledger has. `expanded` has all pieces of its level, unless
+    /// another epoch has repeated the first ones.
+    pub fn check_replayed_piece(
         &mut self,
-        first_level: u32,
-        report: LevelReport,
+        step: LevelStep,
+        inserted: CountChecksum,
+        expanded: Option<CountChecksum>,
     ) -> Result<(), EngineError> {
-        let previous_count = self.levels.len();
-        for (index, (level, expanded)) in (first_level as usize..).zip(report.levels) {
+        let index = step.level as usize;
+        if let Some(expanded) = expanded.filter(|_| step.to == WHOLE) {
+            check_expansion(index, inserted, expanded)?;
+        }
+        match index < self.levels.len() {
+            // Only the last level is closed without being expanded.
+            true if step.to == WHOLE || step.to == step.from => {
+                self.levels.check_rebuilt_level(index, inserted)
+            }
+            true => Ok(()),
+            false => self.partial_level.check_level(index, inserted),
+        }
+    }
+
+    /// Adds the report of a new piece, which follows the ledger's position. Non-empty levels are appended
+    /// with their last piece. With `omits_last_firings`, a level with a violation adds no firings.
+    pub fn add_piece(
+        &mut self,
+        step: LevelStep,
+        mut report: LevelReport,
+        omits_last_firings: bool,
+    ) -> Result<(), EngineError> {
+        let (partial, previous_count) = (&mut self.partial_level, self.levels.len());
+        ensure!(
+            (step.level as usize, step.from) == (previous_count, partial.fraction),
+            "{step:?} does not follow the fraction {} of level {previous_count}",
+            partial.fraction
+        );
+        self.elapsed_micros += report.load.max_busy_micros;
+        let (level, expanded) = &mut report.levels[0];
+        if step.from > 0 {
+            partial.check_level(previous_count, level.count_checksum)?;
+        }
+        *expanded += partial.expanded;
+        level.state_weight += partial.level.state_weight;
+        level.max_successor_count =
+            (level.max_successor_count).max(partial.level.max_successor_count);
+        let mut findings = std::mem::take(partial).findings;
+        findings.drain_from(&mut report.findings);
+        if step.to < WHOLE {
+            *partial = PartialLevel {
+                fraction: step.to,
+                level: *level,
+                expanded: *expanded,
+                findings,
+            };
+            return Ok(());
+        }
+        for (index, (level, expanded)) in (previous_count..).zip(report.levels) {
             let inserted = level.count_checksum;
-            ensure!(
-                expanded == inserted,
-                "ledger imbalance at level {index}: inserted {inserted:?}, but expanded {expanded:?}"
-            );
-            if index < self.levels.len() {
-                self.levels.check_rebuilt_level(index, inserted)?;
-            } else if index == self.levels.len() && inserted.count > 0 {
+            check_expansion(index, inserted, expanded)?;
+            self.is_explored |= inserted.count == 0;
+            if !self.is_explored {
                 let numbering = self.levels.get_numbering(index);
                 self.levels.push(Level { numbering, ..level });
                 self.total += inserted;
@@ -142,17 +242,14 @@ impl Ledger {
             }
         }
         if self.levels.len() > previous_count {
-            let Findings {
-                statistics,
-                violation,
-                fallback,
-                ..
-            } = report.findings;
+            if findings.violation.is_some() && omits_last_firings {
+                findings.statistics.rule_weights = report.earlier_rule_weights;
+            }
             self.weight_divisor = report.weight_divisor;
             self.codec = report.codec;
-            self.statistics.merge(&statistics);
-            self.violation = fallback.select_value(violation);
-            self.elapsed_micros += report.load.max_busy_micros;
+            self.statistics.merge(&findings.statistics);
+            self.violation = findings.fallback.select_value(findings.violation);
+            self.is_explored |= self.violation.is_some();
         }
         if (self.total.count).max(self.convert_weight(self.state_weight)) == u128::MAX {
             return Err(EngineError::LimitReached(

@@ -12,9 +12,16 @@ use crate::CountChecksum;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct LevelReport {
-    /// For each level of the round, what was inserted and what was expanded. Only a search on a
+    /// For each level of the round, what was inserted and what the round has expanded. Only a search on a
     /// single shard has more than one.
     pub levels: Vec<(Level, CountChecksum)>,
+    /// The entries of the piece by its owners, and by the members that have expanded them.
+    pub listed_entry_count: u64,
+    pub expanded_entry_count: u64,
+    /// The longest time that a member took for those, without closing and saving its shards.
+    pub expansion_micros: u64,
+    /// A member reads its whole level for each piece, because the ranks do not fit in memory.
+    pub has_slices: bool,
     pub findings: Findings,
     /// The firings from all `levels` but the last, if `Problem::omits_last_firings`.
     pub earlier_rule_weights: Vec<Weight>,
@@ -33,6 +40,10 @@ impl Merge for LevelReport {
             level.0.merge(inserted);
             level.1 += expanded;
         }
+        self.listed_entry_count += other.listed_entry_count;
+        self.expanded_entry_count += other.expanded_entry_count;
+        self.expansion_micros = self.expansion_micros.max(other.expansion_micros);
+        self.has_slices |= other.has_slices;
         self.findings.drain_from(&mut other.findings);
         (self.earlier_rule_weights).append(&mut other.earlier_rule_weights);
         self.weight_divisor = self.weight_divisor.max(other.weight_divisor);

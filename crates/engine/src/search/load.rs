@@ -76,6 +76,17 @@ impl Costs {
 }
 
 impl Load {
+    /// Returns the load of a level whose pieces had this load and then `next`.
+    pub fn append_piece(self, next: Self) -> Self {
+        Self {
+            max_busy_micros: self.max_busy_micros + next.max_busy_micros,
+            total_busy_micros: self.total_busy_micros + next.total_busy_micros,
+            max_unshared_micros: self.max_unshared_micros + next.max_unshared_micros,
+            total_unshared_micros: self.total_unshared_micros + next.total_unshared_micros,
+            ..next
+        }
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.excess = self.excess.max(other.excess);
         self.excess_percentage = self.excess_percentage.max(other.excess_percentage);

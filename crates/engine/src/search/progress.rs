@@ -3,6 +3,7 @@
 use super::Search;
 use super::cost::describe_execution;
 use super::forecast::estimate_remaining_entries;
+use super::position::select_rows;
 use super::step::RoundStep;
 use crate::space::CompiledProblem;
 use crate::{Coverage, Progress, SearchOrder};
@@ -26,7 +27,7 @@ fn has_counterexample(search: &Search) -> bool {
         RoundStep::Finished(summary) => summary.counterexample.is_some(),
         step => matches!(step, RoundStep::FindPredecessor { .. }),
     };
-    search.planning.has_seen_violation || is_concluding || search.ledger.violation.is_some()
+    search.planning.has_seen_violation || is_concluding || search.ledger.has_violation()
 }
 
 /// Returns the figures of the whole search. Those of one member are left at 0.
@@ -39,13 +40,16 @@ pub fn describe_progress(search: &Search, compiled: &CompiledProblem) -> Progres
     }
     let get_entry_count = |level: usize| ledger.levels.estimate_entry_count(level);
     let has_levels = ledger.strategy.order == SearchOrder::Levels;
+    let partial = &ledger.partial_level;
+    firings += partial.findings.statistics.sum_rule_weights();
+    let partial_count = select_rows(partial.level.entry_count, 0..partial.fraction).end;
+    let explored_weight = [ledger.state_weight, partial.level.state_weight]
+        .into_iter()
+        .sum();
     Progress {
         phase: search.step.get_phase().into(),
-        is_replaying: match search.step {
-            RoundStep::Level(step) | RoundStep::Rank { next: step, .. } => step.is_replay,
-            RoundStep::Inventory | RoundStep::Seed => true,
-            _ => false,
-        },
+        is_replaying: matches!(search.step, RoundStep::Inventory | RoundStep::Seed)
+            || search.step.get_piece().is_some_and(|step| step.is_replay),
         is_safety_complete,
         audited_percentage: (matches!(search.step, RoundStep::Audit)
             && ledger.strategy.plan.is_none())
@@ -57,13 +61,14 @@ pub fn describe_progress(search: &Search, compiled: &CompiledProblem) -> Progres
         remarks: ledger.statistics.remarks.iter().cloned().collect(),
         depth: ledger.get_level_count().saturating_sub(1),
         state_count: ledger
-            .convert_weight(audit.map_or(ledger.state_weight, |audit| audit.state_weight)),
-        queued_count: search.in_flight.count,
+            .convert_weight(audit.map_or(explored_weight, |audit| audit.state_weight)),
+        queued_count: search.pieces.sent_count,
         transition_count: has_statistics(search).then(|| ledger.convert_weight(firings)),
-        expanded_entry_count: ledger.entry_count,
+        expanded_entry_count: ledger.entry_count + partial_count,
         // The entries of a round in closure order do not predict its time.
         remaining_entry_count: estimate_remaining_entries(ledger.levels.len(), get_entry_count)
-            .filter(|_| has_levels),
+            .filter(|_| has_levels)
+            .map(|count| count.saturating_sub(partial_count)),
         ..Progress::default()
     }
 }

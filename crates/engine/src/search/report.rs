@@ -1,7 +1,7 @@
 //! What members report about a round. Merging is associative and commutative.
 
 use std::cmp::max_by_key;
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::{AddAssign, SubAssign};
 
 use fleetcheck_flat::NewValues;
@@ -15,9 +15,10 @@ use super::level_report::LevelReport;
 use super::load::{Costs, Effort};
 use super::merge::Merge;
 use super::numbering::RankReport;
-use super::placement::{Capacity, Piece};
+use super::placement::{Capacity, ShardPart};
 use super::planning::{PlanReport, PlanningSchedule};
-use super::shard_map::{Assignment, OwnershipKey};
+use super::position::Position;
+use super::shard_map::{ChainId, Sharding};
 use crate::error::Interruption;
 use crate::{CountChecksum, EngineError, ViolationKind};
 
@@ -50,8 +51,8 @@ pub struct Report {
     pub sent: Traffic,
     /// What was consumed of the previous round.
     pub received: Traffic,
-    /// The members that have asked to hand over their shards.
-    pub leaving_members: Vec<u32>,
+    /// The longest time that a member took for the step.
+    pub busy_micros: u64,
     /// The values of parts that were sent without an id.
     pub new_values: NewValues,
     pub costs: Costs,
@@ -85,7 +86,7 @@ impl Report {
     pub fn merge(&mut self, other: Self) -> Result<(), EngineError> {
         use StepResult::*;
         self.interruption = self.interruption.max(other.interruption);
-        self.leaving_members.extend(other.leaving_members);
+        self.busy_micros = self.busy_micros.max(other.busy_micros);
         self.new_values.merge(other.new_values);
         self.screening = self.screening.take().or(other.screening);
         self.costs.merge(other.costs);
@@ -118,8 +119,8 @@ pub struct InventoryReport {
     pub planning: Box<PlanningSchedule>,
     /// The greatest generation of agreed ids.
     pub wire_generation: u32,
-    /// The shards of the ledger's strategy, by their key.
-    pub shards: BTreeMap<OwnershipKey, Vec<Assignment>>,
+    /// Those that the ledgers of the greatest strategy name.
+    pub shardings: BTreeSet<Sharding>,
     pub members: Vec<MemberInventory>,
 }
 
@@ -129,48 +130,41 @@ pub struct MemberInventory {
     pub capacity: Capacity,
     /// The factor by which its speed scaled its share in the last epoch.
     pub speed_factor: f64,
-    /// See `Storage::is_short_of_space`.
-    pub is_short_of_space: bool,
+    pub chains: Vec<ChainInventory>,
     /// Of its compiled problem.
     pub fingerprint: u64,
 }
 
-impl InventoryReport {
-    /// Returns the shards of the key under which the most survives, and gives the ledger that key.
-    pub fn select_shards(&mut self) -> Vec<Assignment> {
-        let measure_shard = |Assignment {
-                                 range, level_count, ..
-                             }: &Assignment| {
-            u128::from(range.end - range.start) * u128::from(*level_count).pow(2)
-        };
-        let candidates = std::mem::take(&mut self.shards).into_iter();
-        let (key, shards) = candidates
-            .max_by_key(|(_, shards)| shards.iter().map(measure_shard).sum::<u128>())
-            .unwrap_or_default();
-        self.ledger.key = key;
-        shards
-    }
+/// What a member holds of one shard.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ChainInventory {
+    pub id: ChainId,
+    pub position: Position,
+    /// The member has the shard in memory. Otherwise it has only files.
+    pub is_owner: bool,
+}
 
+impl InventoryReport {
     fn merge(&mut self, mut other: Self) {
         self.members.append(&mut other.members);
         *self.planning = std::mem::take(&mut *self.planning).select_latest(*other.planning);
         self.wire_generation = self.wire_generation.max(other.wire_generation);
         if self.ledger.strategy < other.ledger.strategy {
-            self.shards.clear();
+            self.shardings.clear();
         }
         if self.ledger.strategy <= other.ledger.strategy {
-            for (key, shards) in other.shards {
-                self.shards.entry(key).or_default().extend(shards);
-            }
+            self.shardings.append(&mut other.shardings);
         }
         let get_rank = |ledger: &Ledger| {
             let progress = (
                 ledger.levels.len(),
+                ledger.is_explored,
+                ledger.partial_level.fraction,
                 ledger.liveness.decided_count,
-                ledger.width,
                 ledger.elapsed_micros,
             );
-            (ledger.strategy.clone(), progress, ledger.key.clone())
+            let shardings = (ledger.previous_sharding.clone(), ledger.sharding.clone());
+            (ledger.strategy.clone(), progress, shardings)
         };
         self.ledger = max_by_key(std::mem::take(&mut self.ledger), other.ledger, get_rank);
     }
@@ -185,13 +179,13 @@ pub struct SeedReport {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct ShardMeasurements {
-    pub pieces: Vec<Piece>,
+    pub parts: Vec<ShardPart>,
     pub efforts: Vec<(u32, Effort)>,
 }
 
 impl Merge for ShardMeasurements {
     fn merge(&mut self, other: Self) {
-        self.pieces.extend(other.pieces);
+        self.parts.extend(other.parts);
         self.efforts.extend(other.efforts);
     }
 }

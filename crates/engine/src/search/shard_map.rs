@@ -5,6 +5,10 @@ use std::ops::Range;
 
 use fleetcheck_flat::KeyBits;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::position::Position;
+use crate::Strategy;
 
 /// Placement hashes lie in `0..HASH_LIMIT`.
 pub const HASH_LIMIT: u64 = 1 << 48;
@@ -25,12 +29,64 @@ impl OwnershipKey {
     }
 }
 
+/// Names the states of one shard, on whichever member holds them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChainId {
+    /// The digest of the strategy and the ownership key.
+    pub layout: u64,
+    pub range: Range<u64>,
+}
+
+impl Ord for ChainId {
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        let get_key = |id: &Self| (id.layout, id.range.start, id.range.end);
+        get_key(self).cmp(&get_key(other))
+    }
+}
+
+impl PartialOrd for ChainId {
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// How a search divides the states into shards. A loss changes their owners, but never this.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Sharding {
+    /// Selects the shard of a state in the flat space.
+    pub key: OwnershipKey,
+    /// The number of members that the search uses; 0 while it has a single shard.
+    pub width: usize,
+    /// The number of members for which the key and the shards were chosen.
+    pub member_count: usize,
+    /// The start of each shard, and `HASH_LIMIT`. Empty before the first map.
+    pub boundaries: Vec<u64>,
+}
+
+impl Sharding {
+    /// Returns the [`ChainId::layout`] of its shards.
+    pub fn compute_layout(&self, strategy: &Strategy) -> u64 {
+        xxh3_64(&postcard::to_stdvec(&(strategy, &self.key)).expect("a strategy is serializable"))
+    }
+
+    pub fn list_chains(&self, strategy: &Strategy) -> Vec<ChainId> {
+        let layout = self.compute_layout(strategy);
+        let ranges = self.boundaries.windows(2).map(|pair| pair[0]..pair[1]);
+        ranges.map(|range| ChainId { layout, range }).collect()
+    }
+
+    /// Returns the [`Position::boundaries`] of its pieces.
+    pub fn compute_boundary_digest(&self) -> u64 {
+        xxh3_64(bytemuck::cast_slice(&self.boundaries))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
     pub range: Range<u64>,
     pub owner: u32,
-    /// The levels that the shard held when the map was made. It needs no successors for them.
-    pub level_count: u32,
+    /// What the shard held when the map was made. It gets no successors of the pieces before this.
+    pub position: Position,
 }
 
 /// Assignments in ascending order. Their ranges tile `0..HASH_LIMIT`.
@@ -80,10 +136,10 @@ impl ShardMap {
         first + self.shards[first..last].partition_point(|shard| shard.range.end <= placement)
     }
 
-    /// Iterates over the owners of the shards that overlap the non-empty `range`.
-    pub fn iterate_owners(&self, range: &Range<u64>) -> impl Iterator<Item = u32> {
-        let shards = &self.shards[self.find_shard(range.start)..=self.find_shard(range.end - 1)];
-        shards.iter().map(|shard| shard.owner)
+    /// Returns the [`Sharding::boundaries`] of the map.
+    pub fn list_boundaries(&self) -> Vec<u64> {
+        let starts = self.shards.iter().map(|shard| shard.range.start);
+        starts.chain([HASH_LIMIT]).collect()
     }
 
     /// Lists the members that have a shard, in ascending order.
@@ -97,8 +153,8 @@ impl ShardMap {
         self.sole_owner
     }
 
-    pub fn get_least_level_count(&self) -> u32 {
-        let level_counts = self.shards.iter().map(|shard| shard.level_count);
-        level_counts.min().unwrap_or(0)
+    pub fn find_least_position(&self) -> Position {
+        let positions = self.shards.iter().map(|shard| shard.position);
+        positions.min().unwrap_or_default()
     }
 }

@@ -4,6 +4,7 @@ use fleetcheck_liveness::Check;
 use serde::{Deserialize, Serialize};
 
 use super::numbering::{Numbering, RankPhase};
+use super::position::WHOLE;
 use crate::Summary;
 
 /// What the members do in a round.
@@ -14,7 +15,12 @@ pub enum RoundStep {
     Inventory,
     /// Send the start states.
     Seed,
+    /// Close a level in the shards that lack it, and expand a piece of it.
     Level(LevelStep),
+    /// Insert the last successors of the piece `previous`, so that the ledger can check its traffic.
+    Commit {
+        previous: LevelStep,
+    },
     /// Rank the states of `next` on several members.
     Rank {
         next: LevelStep,
@@ -51,10 +57,10 @@ pub enum RoundStep {
     Finished(Box<Summary>),
 }
 
-/// Report shards as pieces of about `piece_size` entries of the levels from `first_level` on.
+/// Report shards as parts of about `part_size` entries of the levels from `first_level` on.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct MeasureShardsStep {
-    pub piece_size: u64,
+    pub part_size: u64,
     pub first_level: u32,
     pub closes_next_level: bool,
 }
@@ -62,12 +68,23 @@ pub struct MeasureShardsStep {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LevelStep {
     pub level: u32,
-    /// The level is closed already, so its states need no checks.
+    /// The fractions at which the piece starts and ends.
+    pub from: u32,
+    pub to: u32,
+    /// No other piece of the level precedes it in this epoch, so the states have no numbers yet.
+    pub is_first: bool,
+    /// The ledger has the piece already, so its states need no checks.
     pub is_replay: bool,
     pub is_stealing: bool,
     /// Members may re-encode what they store, to save memory that they do not need yet.
     pub may_change_encoding: bool,
     pub numbering: Numbering,
+}
+
+impl LevelStep {
+    pub fn is_whole(&self) -> bool {
+        (self.from, self.to) == (0, WHOLE)
+    }
 }
 
 impl RoundStep {
@@ -86,6 +103,7 @@ impl RoundStep {
         matches!(
             self,
             Self::Level(_)
+                | Self::Commit { .. }
                 | Self::Rank { .. }
                 | Self::Distribute { .. }
                 | Self::Install
@@ -93,10 +111,29 @@ impl RoundStep {
         ) || self.closes_next_level()
     }
 
+    /// Whether shards may append to their chains in the round, before its other work.
+    pub fn may_save(&self) -> bool {
+        matches!(
+            self,
+            Self::Level(_) | Self::Audit | Self::Liveness(_) | Self::FindPredecessor { .. }
+        )
+    }
+
+    /// Returns the piece that the round prepares, expands or commits.
+    pub fn get_piece(&self) -> Option<LevelStep> {
+        match *self {
+            Self::Level(step) | Self::Commit { previous: step } | Self::Rank { next: step, .. } => {
+                Some(step)
+            }
+            _ => None,
+        }
+    }
+
     /// Returns the name of the step in timelines.
     pub fn get_name(&self) -> &'static str {
         match self {
             Self::Level(step) if !step.is_replay => "level",
+            Self::Commit { .. } => "commit",
             Self::Rank { .. } => "ranking",
             Self::Inventory | Self::Seed => "starting",
             _ => self.get_phase(),
@@ -106,8 +143,9 @@ impl RoundStep {
     /// Returns the name of the phase in progress reports.
     pub fn get_phase(&self) -> &'static str {
         match self {
-            Self::Level(step) | Self::Rank { next: step, .. } if step.is_replay => "rebuilding",
-            Self::Inventory | Self::Seed | Self::Level(_) | Self::Rank { .. } => "exploring",
+            _ if self.get_piece().is_some_and(|step| step.is_replay) => "rebuilding",
+            Self::Inventory | Self::Seed => "exploring",
+            Self::Level(_) | Self::Commit { .. } | Self::Rank { .. } => "exploring",
             Self::Plan { .. } | Self::Sample { .. } | Self::Distribute { .. } => "planning",
             Self::MeasureShards(_) | Self::Transfer | Self::Install => "rebalancing",
             Self::Audit | Self::Finished(_) => "auditing",

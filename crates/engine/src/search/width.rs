@@ -7,8 +7,9 @@ use fleetcheck_model::memory_shares;
 
 use super::Search;
 use super::load::Load;
-use super::placement::{self, GapPolicy};
+use super::placement;
 use super::planning::decode_plan;
+use super::position::Position;
 use super::shard_map::{Assignment, HASH_LIMIT, ShardMap};
 use crate::{Problem, Tuning};
 
@@ -78,6 +79,10 @@ struct Observation {
     level_count: u64,
 }
 
+pub fn estimate_barrier_micros(member_count: u64) -> u64 {
+    BARRIER_MICROS + BARRIER_MICROS_PER_MEMBER * member_count
+}
+
 /// Returns the width that suits the last level, whatever the move would cost.
 fn select_width(observation: Observation) -> usize {
     let Observation {
@@ -92,7 +97,7 @@ fn select_width(observation: Observation) -> usize {
     let is_quick = level_micros < MIN_SHARED_LEVEL_MICROS / 2 && stored_bytes < capacity / 2;
     let is_divisible = entry_count >= WIDENING_FACTOR as u64 * used_count;
     let wider = width.saturating_mul(WIDENING_FACTOR).max(1);
-    let barrier_micros = BARRIER_MICROS + BARRIER_MICROS_PER_MEMBER * observation.member_count;
+    let barrier_micros = estimate_barrier_micros(observation.member_count);
     match observation.storage {
         Storage::SetsWithKey
             if observation.thread_ratio >= MIN_SET_THREAD_RATIO
@@ -182,7 +187,7 @@ pub fn request_width(
     problem: &Problem,
 ) -> Option<usize> {
     let (ledger, balancer) = (&search.ledger, &search.balancer);
-    let (width, entry_count) = (ledger.width, ledger.levels.last()?.entry_count);
+    let (width, entry_count) = (ledger.sharding.width, ledger.levels.last()?.entry_count);
     let can_widen = width == 0 || balancer.has_spare_member();
     if let Some(threshold) = problem.tuning.widening_threshold {
         return (entry_count >= threshold && can_widen).then_some(usize::MAX);
@@ -201,7 +206,7 @@ pub fn request_width(
         stored_bytes: load.stored_bytes,
         memory_limit: (balancer.capacities.iter().map(|member| member.memory_limit)).min()?,
         entry_count,
-        sent_count: search.in_flight.count,
+        sent_count: search.pieces.sent_count,
         level_micros: load.max_busy_micros / level_count.max(1),
         total_level_micros: load.total_busy_micros / level_count.max(1),
         search_micros: ledger.elapsed_micros,
@@ -239,13 +244,8 @@ pub fn request_width(
     })
 }
 
-/// Makes a map of the ledger's width that keeps what it can of `survivors`, and selects its members.
-pub fn create_map(
-    mut survivors: Vec<Assignment>,
-    policy: GapPolicy,
-    search: &mut Search,
-    problem: &Problem,
-) -> ShardMap {
+/// Makes a map of empty shards for the ledger's width, and selects its members.
+pub fn create_map(search: &mut Search, problem: &Problem) -> ShardMap {
     let (ledger, balancer) = (&mut search.ledger, &mut search.balancer);
     let start_state_count = problem.model.get_description().start_states.len() as u64;
     // A few cores already keep several threads busy, and a shard has one thread at a time.
@@ -258,24 +258,21 @@ pub fn create_map(
             start_state_count >= MIN_WIDE_LEVEL.max(get_widening_threshold(&problem.tuning)),
         ),
     };
-    ledger.width = ledger.width.max(min_width);
+    let sharding = &mut ledger.sharding;
+    sharding.width = sharding.width.max(min_width);
     let best_member = (0..balancer.capacities.len())
-        .filter(|&member| !balancer.is_leaving(member))
         .min_by_key(|&member| Reverse(balancer.capacities[member].thread_count))
-        .expect("a member stays");
-    survivors.retain(|shard| (shard.range == (0..HASH_LIMIT)) == (ledger.width == 0));
-    if ledger.width == 0 {
-        let best = (survivors.into_iter()).max_by_key(|shard| (shard.level_count, shard.owner));
-        survivors = vec![best.unwrap_or(Assignment {
+        .expect("an epoch has a member");
+    let capacities = balancer.select_members(sharding.width, BTreeSet::from([best_member]));
+    sharding.member_count = balancer.used_count as usize;
+    match sharding.width {
+        0 => ShardMap::new(vec![Assignment {
             range: 0..HASH_LIMIT,
             owner: best_member as u32,
-            level_count: 0,
-        })];
+            position: Position::default(),
+        }]),
+        _ => placement::create_shards(&capacities, &balancer.weights),
     }
-    let mut owners = BTreeSet::from_iter(survivors.iter().map(|shard| shard.owner as usize));
-    owners.extend(owners.is_empty().then_some(best_member));
-    let capacities = balancer.select_members(ledger.width, owners);
-    placement::assign_shards(survivors, &capacities, &balancer.weights, policy)
 }
 
 #[cfg(test)]

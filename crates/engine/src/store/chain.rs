@@ -22,25 +22,7 @@ const FORMAT_VERSION: u64 = 1;
 const LEVELS_EXTENSION: &str = ".levels";
 const DELTAS_EXTENSION: &str = ".deltas";
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ChainId {
-    /// The digest of the problem, the strategy and the ownership key.
-    pub layout: u64,
-    pub range: Range<u64>,
-}
-
-impl Ord for ChainId {
-    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
-        let get_key = |id: &Self| (id.layout, id.range.start, id.range.end);
-        get_key(self).cmp(&get_key(other))
-    }
-}
-
-impl PartialOrd for ChainId {
-    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
-        Some(self.cmp(other))
-    }
-}
+pub use crate::search::shard_map::ChainId;
 
 impl ChainId {
     fn format_name(&self) -> String {

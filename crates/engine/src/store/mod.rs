@@ -15,12 +15,10 @@ pub mod memory;
 mod partitions;
 pub mod record_file;
 mod run;
-pub mod sender_log;
 pub mod shard;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
@@ -29,20 +27,17 @@ use chain_store::ChainStore;
 use directory::RunDirectory;
 use history::History;
 use inbox::Inbox;
-use memory::{MemoryBudget, Pressure};
+use memory::MemoryBudget;
 use record_file::RecordFile;
-use sender_log::SenderLog;
 use shard::Shard;
 
-use crate::search::shard_map::HASH_LIMIT;
+use crate::search::position::Position;
+use crate::search::shard_map::{ChainId, HASH_LIMIT};
 use crate::space::StateSpace;
 
 /// A shard with everything that belongs to it on its owner.
 pub struct OwnedShard<S: StateSpace> {
     pub range: Range<u64>,
-    /// The shard holds all its states of the levels below this. It may hold more, of a round that
-    /// has not closed.
-    pub level_count: AtomicU32,
     pub states: Mutex<Shard<S>>,
     pub inbox: Mutex<Inbox>,
 }
@@ -52,7 +47,6 @@ impl<S: StateSpace> OwnedShard<S> {
     pub fn clear(&self) {
         self.states.lock().clear();
         self.inbox.lock().clear();
-        self.level_count.store(0, Relaxed);
     }
 }
 
@@ -69,35 +63,27 @@ impl Storage {
         Some(RecordFile::create_temporary(self.directory.as_ref()?, name))
     }
 
-    /// Whether more states would be spilled, or the disk is too full for optional data.
-    pub fn is_short_of_space(&self) -> bool {
-        self.budget.get_pressure() >= Pressure::Tables || !self.has_room_for_optional_data()
+    pub fn list_chain_positions(&self) -> Vec<(ChainId, Position)> {
+        Vec::new()
     }
 
-    pub fn has_room_for_optional_data(&self) -> bool {
-        (self.directory.as_ref()).is_none_or(|directory| directory.has_room_for_optional_data())
-    }
+    pub fn remove_chains(&self, _is_obsolete: impl Fn(&ChainId) -> bool) {}
 
-    pub fn create_sender_log(&self, is_enabled: bool) -> SenderLog {
-        SenderLog::new(self.create_temporary_file("sent").filter(|_| is_enabled))
-    }
-
-    /// `identity` is that of the strategy and the key. A segment of another one reads as corrupt.
-    pub fn create_shard<S: StateSpace>(
-        &self,
-        space: &Arc<S>,
-        range: Range<u64>,
-        key_sequence: u32,
-        identity: u64,
-    ) -> Arc<OwnedShard<S>> {
-        let name = format_segment_name(&range, key_sequence);
+    pub fn open_shard<S: StateSpace>(&self, space: &Arc<S>, id: ChainId) -> Arc<OwnedShard<S>> {
+        let ChainId {
+            layout: identity,
+            range,
+        } = id;
+        let name = format!(
+            "{:012x}-{:012x}-{identity:x}.segment",
+            range.start, range.end
+        );
         let segment =
             (self.directory.as_ref()).map(|directory| RecordFile::new(directory, &name, identity));
         let create_file =
             |extension| self.create_temporary_file(&name.replace("segment", extension));
         let is_sole = range == (0..HASH_LIMIT);
         Arc::new(OwnedShard {
-            level_count: AtomicU32::new(0),
             states: Mutex::new(Shard::new(
                 space,
                 &self.budget,
@@ -114,6 +100,8 @@ impl Storage {
     }
 }
 
-fn format_segment_name(Range { start, end }: &Range<u64>, key_sequence: u32) -> String {
-    format!("{start:012x}-{end:012x}-{key_sequence}.segment")
+impl<S: StateSpace> Drop for OwnedShard<S> {
+    fn drop(&mut self) {
+        self.clear();
+    }
 }

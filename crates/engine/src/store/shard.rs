@@ -8,17 +8,18 @@ use fleetcheck_model::memory_shares;
 
 use super::archive::Archive;
 use super::directory::Importance;
-use super::history::History;
+use super::history::{ChunkSlice, ChunkSource, History};
 use super::inbox::{Channel, Inbox};
 use super::memory::{MemoryAccount, MemoryBudget, Pressure, Workspace, describe_spill_error};
 use super::partitions::{Partitions, read_table, write_table};
 use super::record_file::RecordFile;
-use crate::error::{Interruption, RoundResult, ensure};
+use crate::Hook;
+use crate::error::{RoundResult, ensure};
 use crate::search::levels::Level;
 use crate::search::merge::Merge;
+use crate::search::position::{Position, WHOLE, select_rows};
 use crate::search::report::AuditReport;
 use crate::space::StateSpace;
-use crate::{CountChecksum, Hook};
 
 /// A visited set is copied when it is read, grows or is written, and its new level is unpacked.
 const WORKSPACE_FACTOR: u64 = 3;
@@ -42,6 +43,9 @@ pub struct Shard<S: StateSpace> {
     pub history: History,
     /// The entries that were inserted since the last level was closed.
     open_count: u64,
+    inserted_count: u64,
+    level_count: u32,
+    position: Position,
     spill_file: Option<RecordFile>,
     is_spill_current: bool,
     archive: Option<Archive>,
@@ -63,6 +67,9 @@ impl<S: StateSpace> Shard<S> {
             partitions: None,
             history,
             open_count: 0,
+            inserted_count: 0,
+            level_count: 0,
+            position: Position::default(),
             spill_file,
             is_spill_current: false,
             archive,
@@ -262,7 +269,10 @@ impl<S: StateSpace> Shard<S> {
                 return Ok(());
             };
             self.space.get_compiled().check_abort()?;
+            let position = self.position;
+            self.position = Position::from_level_count(position.level_count);
             self.bound_table(context, pending_count)?;
+            self.position = position;
             self.insert_entries(context, &entries)?;
         }
     }
@@ -270,6 +280,7 @@ impl<S: StateSpace> Shard<S> {
     /// Adds `entries` to the open level.
     pub fn insert_entries(&mut self, context: &mut S::Context, entries: &[u64]) -> RoundResult {
         self.open_count += (entries.len() / self.space.get_entry_length()) as u64;
+        self.inserted_count += (entries.len() / self.space.get_entry_length()) as u64;
         if let Some(partitions) = &mut self.partitions {
             return partitions.queue_entries(&*self.space, context, entries);
         }
@@ -289,9 +300,74 @@ impl<S: StateSpace> Shard<S> {
         Ok(())
     }
 
-    /// Returns the entries that were inserted into the open level.
-    pub fn get_open_count(&self) -> u64 {
-        self.open_count
+    pub fn take_inserted_count(&mut self) -> u64 {
+        std::mem::take(&mut self.inserted_count)
+    }
+
+    pub fn has_open_entries(&self) -> bool {
+        self.open_count > 0
+    }
+
+    pub fn get_position(&self) -> Position {
+        self.position
+    }
+
+    pub fn get_level_count(&self) -> u32 {
+        self.level_count
+    }
+
+    pub fn commit(&mut self, position: Position) {
+        assert!(position.level_count <= self.level_count);
+        self.position = self.position.max(position);
+    }
+
+    pub fn save(&mut self, _: &mut S::Context) -> RoundResult {
+        Ok(())
+    }
+
+    pub fn load(&mut self, _: &mut S::Context) -> RoundResult {
+        Ok(())
+    }
+
+    pub fn list_piece(
+        &mut self,
+        context: &mut S::Context,
+        level: u32,
+        fractions: Range<u32>,
+    ) -> RoundResult<Vec<ChunkSlice>> {
+        let (space, chunks) = (&*self.space, self.history.list_chunks(level)?);
+        if fractions == (0..WHOLE) {
+            return Ok(chunks);
+        }
+        let (mut entries, mut rows) = (Vec::new(), Vec::new());
+        for chunk in chunks {
+            chunk.read_entries(space, context, &mut entries)?;
+            for entry in entries.chunks_exact(space.get_entry_length()) {
+                let mut core = Vec::new();
+                space.unpack_cores(context, entry, &mut core);
+                rows.push((core, entry.to_vec()));
+            }
+        }
+        rows.sort_unstable();
+        let range = select_rows(rows.len() as u64, fractions);
+        let chunks = rows[range.start as usize..range.end as usize]
+            .chunks(1024)
+            .map(|rows| {
+                let entries = Vec::from_iter(rows.iter().flat_map(|row| row.1.iter().copied()));
+                ChunkSlice {
+                    source: ChunkSource::Packed(space.pack_entries(context, &entries).into()),
+                    range: 0..rows.len(),
+                }
+            });
+        Ok(chunks.collect())
+    }
+
+    pub fn discard_uncommitted_levels(&mut self, context: &mut S::Context) -> RoundResult {
+        if self.level_count > self.position.level_count {
+            self.roll_back(context, self.position.level_count)?;
+            self.level_count = self.position.level_count;
+        }
+        Ok(())
     }
 
     /// See [`StateSpace::prepare_level`].
@@ -302,6 +378,20 @@ impl<S: StateSpace> Shard<S> {
     /// Makes the open level `level` of the history, and returns it with its entries, or with none if
     /// the visited set has partitions. See [`StateSpace::close_level`] for `is_complete`.
     pub fn close_level(
+        &mut self,
+        context: &mut S::Context,
+        level: u32,
+        is_complete: bool,
+    ) -> RoundResult<(Level, Vec<u64>)> {
+        let is_committed = self.position == Position::new(level, WHOLE, 0);
+        self.position = Position::from_level_count(self.position.level_count);
+        let closed = self.close_open_level(context, level, is_complete)?;
+        self.level_count = level + 1;
+        self.position.level_count += u32::from(is_committed);
+        Ok(closed)
+    }
+
+    fn close_open_level(
         &mut self,
         context: &mut S::Context,
         level: u32,
@@ -369,6 +459,7 @@ impl<S: StateSpace> Shard<S> {
     }
 
     pub fn discard_open_level(&mut self, context: &mut S::Context) {
+        self.position = Position::from_level_count(self.position.level_count);
         self.partitions
             .iter_mut()
             .for_each(Partitions::clear_queues);
@@ -417,86 +508,6 @@ impl<S: StateSpace> Shard<S> {
         self.history.truncate_chunks(kept_count)?;
         self.table = Some(table);
         Ok(())
-    }
-
-    /// Loads the levels below `level_count` from the segment, as far as they are intact, and
-    /// returns how many levels the shard then holds. `expected` is the count and checksum of all of them.
-    ///
-    /// A segment can be older or newer than its manifest, or a mixture, so the loaded states
-    /// themselves are checked against the totals in the headers.
-    pub fn restore_levels(
-        &mut self,
-        context: &mut S::Context,
-        level_count: u32,
-        expected: CountChecksum,
-    ) -> RoundResult<u32> {
-        let (mut total, mut restored_count, mut kept_count) = (CountChecksum::default(), 0, 0);
-        let segment_bytes = self
-            .history
-            .segment
-            .as_ref()
-            .map_or(0, RecordFile::measure_size);
-        let _workspace = self
-            .memory
-            .budget
-            .reserve_workspace(WORKSPACE_FACTOR * segment_bytes);
-        while total != expected {
-            match self.restore_level(context, &mut total) {
-                Ok(level) if (restored_count..level_count).contains(&level) => {
-                    (restored_count, kept_count) = (level + 1, self.history.get_chunk_count());
-                    self.spill_closed_levels(context)?;
-                }
-                Err(error) if !error.is_data_loss() => return Err(error),
-                _ => {
-                    self.history.truncate_chunks(kept_count)?;
-                    (self.table, self.open_count) = (None, 0);
-                    self.account_memory();
-                    return Ok(restored_count);
-                }
-            }
-        }
-        self.spill_if_over_budget(context)?;
-        Ok(level_count)
-    }
-
-    /// Loads the next level of the segment, adds it to `total`, and returns its number.
-    fn restore_level(
-        &mut self,
-        context: &mut S::Context,
-        total: &mut CountChecksum,
-    ) -> RoundResult<u32> {
-        let (space, mut entries, mut level) = (Arc::clone(&self.space), Vec::new(), None);
-        loop {
-            space.get_compiled().check_abort()?;
-            // A table that is rebuilt from the history must not include the next chunk. One that is too
-            // large is built when it is needed.
-            let is_inserted =
-                !self.is_table_oversized() && (self.is_loaded() || self.archive.is_some());
-            let table = is_inserted.then(|| self.take_table(context)).transpose()?;
-            self.table = None;
-            let header = self.history.load_chunk(&*space, context, &mut entries)?;
-            let count_checksum = space.checksum_entries(context, &entries)?;
-            let mut inserted = count_checksum;
-            if let Some(mut table) = table {
-                space.insert_entries(context, &mut table, &entries)?;
-                let new_entries = space.close_level(context, &mut table, true)?;
-                inserted = space.checksum_entries(context, &new_entries)?;
-                self.table = Some(table);
-            }
-            if header.total.is_none() {
-                self.spill_history(context)?;
-            }
-            *total += count_checksum;
-            if *level.get_or_insert(header.level) != header.level
-                || count_checksum != inserted
-                || header.total.is_some_and(|recorded| recorded != *total)
-            {
-                return Err(Interruption::DataLoss.into());
-            }
-            if header.total.is_some() {
-                return Ok(header.level);
-            }
-        }
     }
 
     /// Accounts for the shard's memory, and moves its history to disk if the budget has no room.
@@ -597,6 +608,7 @@ impl<S: StateSpace> Shard<S> {
     /// Empties the shard and deletes its files.
     pub fn clear(&mut self) {
         self.history.clear();
+        (self.position, self.level_count, self.inserted_count) = Default::default();
         self.partitions = None;
         self.spill_file.iter_mut().for_each(RecordFile::remove);
         (self.archive.iter_mut()).for_each(|archive| archive.truncate_generations(0));

@@ -1,14 +1,13 @@
 //! What the driver asks of a member's shards, without their state space.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::Duration;
 
 use super::stealing::ChunkQueue;
 use crate::search::Search;
+use crate::search::position::Position;
 use crate::search::report::Report;
-use crate::search::shard_map::OwnershipKey;
 use crate::store::batch_store::RoundBatches;
-use crate::store::checkpoint::SavedShard;
 use crate::{EngineError, Outbox};
 
 /// What a member knows of the current round.
@@ -20,6 +19,9 @@ pub struct RoundInput<'a> {
     pub chunks: &'a ChunkQueue,
     /// What other members have sent since the last round that consumed or discarded traffic.
     pub batches: &'a [Arc<RoundBatches>],
+    /// Removes and returns some of the batches that have arrived in this round.
+    pub take_early_batches: &'a (dyn Fn() -> Vec<Vec<u8>> + Sync),
+    pub is_save_due: bool,
 }
 
 /// A member's shards under one strategy, in whichever state space that selects.
@@ -28,17 +30,12 @@ pub trait Executor: Send {
     fn run_chunk(&mut self, input: RoundInput, chunk: &[u8]) -> Result<Report, EngineError>;
     /// Inserts `batches` of the open round. The report of the next step counts them as received.
     fn insert_early_batches(&mut self, batches: &[Vec<u8>]) -> Result<(), EngineError>;
-    /// Records that every shard holds the levels below `level_count`.
-    fn complete_levels(&mut self, level_count: u32);
+    /// Records that every shard has reached `position`.
+    fn commit_position(&mut self, position: Position);
     /// Returns the states that this member stores, which are concrete in the layered space.
     fn count_stored_states(&self) -> u128;
-    /// Writes segments until `deadline`. Returns `None` if no new manifest with `key` should describe
-    /// them.
-    fn save_shards(
-        &mut self,
-        key: &OwnershipKey,
-        deadline: Option<Instant>,
-    ) -> Option<Vec<SavedShard>>;
-    /// Empties the shards and deletes their files.
-    fn clear_shards(&mut self);
+    /// Appends what the shards have committed to their chains. It also runs after an abort.
+    fn save_shards(&mut self);
+    /// Returns the time that all saves have taken.
+    fn get_save_time(&self) -> Duration;
 }

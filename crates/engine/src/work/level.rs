@@ -1,22 +1,24 @@
-//! A member's part of a level: it closes the level in every shard, and then expands it.
+//! A member's part of a level: it closes the level in every shard, and then expands it in pieces.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
 use fleetcheck_model::memory_shares;
 use parking_lot::Mutex;
 
+use super::executor::RoundInput;
 use super::frontier::{Frontier, TaskQueues};
 use super::ranking::LevelNumbers;
 use super::round::Round;
 use super::router::Destinations;
-use super::stealing::ChunkQueue;
 use super::threads::ThreadState;
 use super::wire;
 use crate::CountChecksum;
 use crate::error::{Interruption, RoundResult, ensure};
 use crate::search::level_report::LevelReport;
 use crate::search::levels::Level;
+use crate::search::position::{Position, WHOLE};
 use crate::search::step::LevelStep;
 use crate::search::width::{get_widening_threshold, predicts_wide_level};
 use crate::space::{Form, StateSpace, Visit};
@@ -24,12 +26,25 @@ use crate::store::OwnedShard;
 use crate::store::history::ChunkSlice;
 use crate::store::inbox::Channel;
 use crate::store::memory::{MemoryAccount, Pressure};
-use crate::store::sender_log::Replay;
+use crate::store::shard::Shard;
 
 /// A search on a single shard ends its round after about this many entries, so that it reports
 /// progress, plans and saves checkpoints.
 const MAX_NARROW_ENTRIES: u64 = 1 << 14;
 const MAX_NARROW_TIME: std::time::Duration = std::time::Duration::from_millis(20);
+
+/// Inserts the successors for `level` that wait in the inbox of `shard`, and counts all as received.
+pub fn receive_successors<S: StateSpace>(
+    state: &mut ThreadState<S>,
+    states: &mut Shard<S>,
+    shard: &OwnedShard<S>,
+    level: u32,
+) -> RoundResult {
+    let channel = Channel::Successors(level);
+    states.insert_inbox(&mut state.context, &mut shard.inbox.lock(), channel)?;
+    state.router.received.count += states.take_inserted_count();
+    Ok(())
+}
 
 /// Inserts what waits in the inbox of `shard`, and closes `level`. Returns it with its entries. If it
 /// `may_pause`, it returns `None` when garbage should be collected first.
@@ -39,13 +54,18 @@ fn close_level<S: StateSpace>(
     level: u32,
     may_pause: bool,
 ) -> RoundResult<Option<(Level, Vec<u64>)>> {
-    let (mut states, mut inbox) = (shard.states.lock(), shard.inbox.lock());
-    let (context, _workspace) = (&mut state.context, states.reserve_workspace());
-    states.insert_inbox(context, &mut inbox, Channel::Successors(level))?;
+    let mut states = shard.states.lock();
+    ensure!(
+        states.get_level_count() == level,
+        "a shard with {} levels cannot close level {level}",
+        states.get_level_count()
+    );
+    let _workspace = states.reserve_workspace();
+    receive_successors(state, &mut states, shard, level)?;
+    let context = &mut state.context;
     if may_pause && !states.prepare_level(context)? {
         return Ok(None);
     }
-    state.router.received.count += states.get_open_count();
     let closed = states.close_level(context, level, false)?;
     states.spill_if_over_budget(context)?;
     Ok(Some(closed))
@@ -54,7 +74,7 @@ fn close_level<S: StateSpace>(
 /// Lets the space change the form of entries, unless a shard still holds some.
 fn update_encoding<S: StateSpace>(destinations: &Destinations<S>, step: LevelStep) {
     let has_entries = |shard: &Arc<OwnedShard<S>>| {
-        shard.states.lock().get_open_count() > 0 || shard.inbox.lock().get_first_channel().is_some()
+        shard.states.lock().has_open_entries() || shard.inbox.lock().get_first_channel().is_some()
     };
     if !destinations.shards.owned.iter().any(has_entries) {
         let (available_bytes, free_bytes) = (
@@ -86,6 +106,7 @@ fn expand_entries<S: StateSpace>(
         sampler,
         findings,
         costs,
+        expanded_count,
         ..
     } = state;
     let visit = Visit {
@@ -104,7 +125,9 @@ fn expand_entries<S: StateSpace>(
         router.flush_full_buffers(context, destinations)
     })?;
     costs.expansion_nanos += (batch_sizer.busy_time - previous_time).as_nanos() as u64;
-    costs.expanded_count += (entries.len() / space.get_entry_length()) as u64;
+    let entry_count = (entries.len() / space.get_entry_length()) as u64;
+    costs.expanded_count += entry_count;
+    *expanded_count += entry_count;
     let count_checksum = space.checksum_entries(context, entries)?;
     if visit.is_checked && !entries.is_empty() {
         space.count_entries(context, entries, count_checksum, visit, findings)?;
@@ -137,6 +160,7 @@ fn create_report<S: StateSpace>(
     let mut report = LevelReport::default();
     for state in round.threads.pool.iterate_states() {
         report.findings.drain_from(&mut state.findings);
+        report.expanded_entry_count += std::mem::take(&mut state.expanded_count);
     }
     inserted.state_weight = report.findings.state_weight;
     inserted.max_successor_count = report.findings.max_successor_count;
@@ -160,42 +184,10 @@ pub fn expand_stolen_chunks<S: StateSpace>(
     })
 }
 
-/// Sends what the log holds of the level of `step`. Returns the replay if it was complete.
-fn replay_level<S: StateSpace>(
-    round: &mut Round<S>,
-    step: LevelStep,
-) -> RoundResult<Option<Replay>> {
-    let (destinations, space) = (round.destinations, round.destinations.space);
-    let replay = (destinations.log).plan_replay(step.level, &destinations.shards.map);
-    // A level that is new to the ledger must be checked, even if this member has logged it.
-    let Some(replay) = replay.filter(|_| step.is_replay) else {
-        return Ok(None);
-    };
-    let is_damaged = AtomicBool::new(false);
-    // Re-expansion repeats the successors that were read before the damage, which is harmless.
-    round.run_tasks(replay.get_offsets(), |state, &offset| {
-        let batches = replay.read_batches(offset);
-        is_damaged.fetch_or(batches.is_err(), Relaxed);
-        for batch in batches.unwrap_or_default() {
-            let context = &mut state.context;
-            let (channel, messages) = wire::decode_batch(space, context, &batch)?;
-            if channel == Channel::Successors(step.level) {
-                let entries = space.convert_rows(context, &messages, Form::Entries);
-                expand_entries(state, &entries, step, destinations)?;
-            } else {
-                let rows = (&messages[..], Form::Messages);
-                (state.router).send_rows(channel, rows, context, destinations)?;
-            }
-        }
-        Ok(())
-    })?;
-    Ok((!is_damaged.into_inner()).then_some(replay))
-}
-
 /// Closes `level` in the shards that do not hold it yet.
 pub fn close_shards<S: StateSpace>(round: &mut Round<S>, level: u32) -> RoundResult {
     let (space, shards) = (round.destinations.space, &round.destinations.shards.owned);
-    let is_open = |shard: &&Arc<OwnedShard<S>>| shard.level_count.load(Relaxed) <= level;
+    let is_open = |shard: &&Arc<OwnedShard<S>>| shard.states.lock().get_level_count() <= level;
     let mut pending = Vec::from_iter(shards.iter().rev().filter(is_open));
     // The loaded visited sets are taken first, so that they make room for the spilled ones.
     pending.sort_by_cached_key(|shard| shard.states.lock().is_loaded());
@@ -209,20 +201,17 @@ pub fn close_shards<S: StateSpace>(round: &mut Round<S>, level: u32) -> RoundRes
     })
 }
 
-/// Expands the closed level of `step` on all threads. If members steal, they share its entries
-/// through `queue`.
-pub fn explore_level<S: StateSpace>(
+/// Expands the piece `step` of a closed level on all threads.
+pub fn explore_piece<S: StateSpace>(
     round: &mut Round<S>,
+    input: RoundInput,
     step: LevelStep,
     numbers: &mut LevelNumbers,
-    queue: &ChunkQueue,
 ) -> RoundResult<LevelReport> {
     let destinations = round.destinations;
     let (shards, level) = (destinations.shards, step.level);
     update_encoding(destinations, step);
-    let replay = replay_level(round, step)?;
-    let (mut inserted, mut expanded, mut chunks) =
-        (Level::default(), CountChecksum::default(), Vec::new());
+    let mut inserted = Level::default();
     for shard in &shards.owned {
         let history = &shard.states.lock().history;
         let mut count_checksum = history.get_total_below(level + 1)?;
@@ -231,35 +220,41 @@ pub fn explore_level<S: StateSpace>(
         }
         count_checksum -= history.get_total_below(level)?;
         inserted.count_checksum += count_checksum;
-        match &replay {
-            Some(replay) if replay.covers_range(&shard.range) => expanded += count_checksum,
-            _ => chunks.extend(history.list_chunks(level)?),
-        }
+        inserted.entry_count +=
+            history.count_entries_below(level + 1)? - history.count_entries_below(level)?;
     }
-    inserted.entry_count = chunks.iter().map(|chunk| chunk.range.len() as u64).sum();
+    let mut lists = round.run_tasks(
+        &Vec::from_iter(shards.owned.iter().enumerate()),
+        |state, (index, shard)| {
+            let chunks =
+                (shard.states.lock()).list_piece(&mut state.context, level, step.from..step.to)?;
+            Ok(vec![(*index, chunks)])
+        },
+    )?;
+    lists.sort_unstable_by_key(|list| list.0);
+    let chunks = Vec::from_iter(lists.into_iter().flat_map(|list| list.1));
+    let listed_entry_count = chunks.iter().map(|chunk| chunk.range.len() as u64).sum();
 
-    let sends_every_successor =
-        replay.is_none() && (shards.map.shards.iter()).all(|shard| shard.level_count <= level + 1);
-    if sends_every_successor && shards.map.get_sole_owner().is_none() {
-        destinations.log.open_level(&shards.map, shards.member);
-    }
-    let frontiers = take_frontiers(round, level, inserted.entry_count);
+    let (frontiers, start) = (
+        take_frontiers(round, level, inserted.entry_count),
+        Instant::now(),
+    );
     let uses_frontiers = destinations.space.uses_frontiers()
         && destinations.table.is_all_local
         && shards.owned.len() > 1
+        && step.is_whole()
         && !step.is_replay
         && destinations.budget.get_pressure() == Pressure::None;
-    let result = match uses_frontiers {
-        true => expand_frontiers(round, frontiers, chunks, step),
-        false => expand_chunks(round, chunks, step, numbers, queue),
+    let expanded = match uses_frontiers {
+        true => expand_frontiers(round, frontiers, chunks, step)?,
+        false => expand_chunks(round, input, chunks, step, numbers)?,
     };
-    let stolen_chunks = queue.take_stolen_chunks();
-    for chunk in stolen_chunks.iter().flatten() {
-        destinations.log.append_batch(shards.member as usize, chunk);
-    }
-    (destinations.log).close_level(level, result.is_ok() && stolen_chunks.is_some());
-    expanded += result?;
-    Ok(create_report(round, inserted, expanded))
+    Ok(LevelReport {
+        listed_entry_count,
+        expansion_micros: start.elapsed().as_micros() as u64,
+        has_slices: numbers.get_slice_count() > 1,
+        ..create_report(round, inserted, expanded)
+    })
 }
 
 /// Removes the frontier of each thread. Returns them if they hold all `entry_count` entries of `level`.
@@ -317,20 +312,37 @@ fn expand_frontiers<S: StateSpace>(
     result
 }
 
-/// Expands `chunks`, except those that thieves take from `queue` meanwhile. Returns their count and checksum.
+/// Inserts what has arrived for the next level. Otherwise all would wait while the slowest member does that.
+fn insert_early_batches<S: StateSpace>(
+    state: &mut ThreadState<S>,
+    input: RoundInput,
+    destinations: &Destinations<S>,
+) -> RoundResult {
+    while input.search.sends_flat_entries()
+        && let batches = (input.take_early_batches)()
+        && !batches.is_empty()
+    {
+        destinations.space.get_compiled().check_abort()?;
+        (batches.iter()).try_for_each(|batch| state.insert_early_batch(batch, destinations))?;
+    }
+    Ok(())
+}
+
+/// Expands `chunks`, except those that thieves take meanwhile. Returns their count and checksum.
 fn expand_chunks<S: StateSpace>(
     round: &mut Round<S>,
+    input: RoundInput,
     chunks: Vec<ChunkSlice>,
     step: LevelStep,
     numbers: &mut LevelNumbers,
-    queue: &ChunkQueue,
 ) -> RoundResult<CountChecksum> {
-    let (destinations, space) = (round.destinations, round.destinations.space);
+    let (destinations, space, queue) = (round.destinations, round.destinations.space, input.chunks);
     let tasks = Vec::from_iter(round.split_chunks(chunks).into_iter().enumerate());
     let mut expanded = CountChecksum::default();
     for slice_index in 0..numbers.get_slice_count() {
         numbers.load_slice(round, step.level, slice_index)?;
         expanded += round.run_tasks(&tasks, |state, (index, task)| {
+            insert_early_batches(state, input, destinations)?;
             let (context, mut entries) = (&mut state.context, Vec::new());
             task.read_entries(space, context, &mut entries)?;
             numbers.retain_slice_entries(space, &mut entries);
@@ -357,6 +369,17 @@ fn expand_chunks<S: StateSpace>(
     Ok(expanded)
 }
 
+/// Whether `step` is a new level that the only shard has not closed yet.
+pub fn is_narrow<S: StateSpace>(round: &Round<S>, input: RoundInput, step: LevelStep) -> bool {
+    let is_open = |shard: &Arc<OwnedShard<S>>| {
+        shard.states.lock().get_position() <= Position::new(step.level, WHOLE, 0)
+    };
+    input.search.ledger.sharding.width == 0
+        && !step.is_replay
+        && step.is_whole()
+        && round.destinations.shards.owned.iter().all(is_open)
+}
+
 /// Runs new levels from `step` on, on the only shard and the calling thread, until one is wide,
 /// has a violation or has no successors. A level then costs no barrier, report or task.
 pub fn explore_narrow_levels<S: StateSpace>(
@@ -376,7 +399,7 @@ pub fn explore_narrow_levels<S: StateSpace>(
     let state = round.threads.get_first_state(space);
     state.router.reset();
     let (mut report, mut entry_count) = (LevelReport::default(), 0);
-    let start = std::time::Instant::now();
+    let start = Instant::now();
     loop {
         let previous_count = state.router.received.count;
         let (mut inserted, mut entries) =
@@ -416,6 +439,9 @@ pub fn explore_narrow_levels<S: StateSpace>(
             || is_timed && predicts_wide_level(inserted.entry_count, state.router.sent.count)
         {
             report.findings.drain_from(&mut state.findings);
+            report.listed_entry_count = entry_count;
+            report.expanded_entry_count = std::mem::take(&mut state.expanded_count);
+            report.expansion_micros = start.elapsed().as_micros() as u64;
             return Ok(report);
         }
         if problem.omits_last_firings() {

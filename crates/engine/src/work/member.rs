@@ -1,13 +1,12 @@
 //! Executes the search's steps on one member's shards.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fleetcheck_liveness::Operation;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::executor::{Executor, RoundInput};
+use super::level;
 use super::liveness::{self, LivenessGraph};
 use super::owned_shards::OwnedShards;
 use super::ranking::LevelNumbers;
@@ -15,22 +14,19 @@ use super::round::Round;
 use super::router::{Destinations, RoutingTable};
 use super::steps::run_step;
 use super::threads::Threads;
-use super::{level, persistence};
 use crate::alone::NoPeers;
 use crate::error::{Interruption, RoundError, RoundResult, describe_error};
 use crate::search::findings::Findings;
 use crate::search::level_report::LevelReport;
 use crate::search::load::{Effort, Load};
 use crate::search::placement::Capacity;
+use crate::search::position::{Position, WHOLE};
 use crate::search::report::{InventoryReport, MemberInventory, Report, StepResult};
-use crate::search::shard_map::OwnershipKey;
 use crate::search::step::{LevelStep, RoundStep};
 use crate::space::StateSpace;
-use crate::store::Storage;
-use crate::store::checkpoint::SavedShard;
 use crate::store::memory::MemoryAccount;
-use crate::store::sender_log::SenderLog;
-use crate::{EngineError, Strategy, catch_panic};
+use crate::store::{OwnedShard, Storage};
+use crate::{EngineError, catch_panic};
 
 /// After this many recoveries from unreadable files, a member ends the run.
 const MAX_DATA_LOSS_COUNT: u32 = 8;
@@ -39,13 +35,10 @@ const MAX_UNSHARED_RATIO: f64 = 3.0;
 
 pub struct ShardExecutor<S: StateSpace> {
     shards: OwnedShards<S>,
-    /// A checkpoint that the next inventory loads.
-    saved_shards: Vec<SavedShard>,
     capacity: Capacity,
     /// That of the current map. The next epoch has other indexes, so each member reports its own.
     speed_factor: f64,
     threads: Threads<S>,
-    log: SenderLog,
     liveness_graph: Option<LivenessGraph<S>>,
     /// What the ranking rounds of a level have computed so far.
     numbers: LevelNumbers,
@@ -53,48 +46,41 @@ pub struct ShardExecutor<S: StateSpace> {
     effort: Effort,
     /// Of the batches that were inserted before the step that consumes them.
     early_report: Report,
+    /// The last step has failed, so a shard may lack the level whose successors arrive.
+    has_failed: bool,
     data_loss_count: u32,
 }
 
 impl<S: StateSpace> ShardExecutor<S> {
-    pub fn new(
-        space: S,
-        strategy: &Strategy,
-        storage: &Storage,
-        capacity: Capacity,
-        saved_shards: Vec<SavedShard>,
-    ) -> Self {
-        let identity = xxh3_64(&postcard::to_stdvec(strategy).expect("a strategy is serializable"));
+    pub fn new(space: S, storage: &Storage, capacity: Capacity) -> Self {
         Self {
-            log: storage.create_sender_log(!space.get_compiled().problem.tuning.no_sender_log),
-            shards: OwnedShards::new(Arc::new(space), storage.clone(), identity),
+            shards: OwnedShards::new(Arc::new(space), storage.clone()),
             liveness_graph: None,
             numbers: LevelNumbers::default(),
-            saved_shards,
             capacity,
             speed_factor: 1.0,
             threads: Threads::new(storage.budget.get_thread_count() as usize),
             shared_memory: MemoryAccount::new(&storage.budget),
             effort: Effort::default(),
             early_report: Report::default(),
+            has_failed: false,
             data_loss_count: 0,
         }
     }
 
-    /// Calls `run` with a round in which the shards that hold `level` get no messages.
+    /// Calls `run` with a round in which the shards that have reached `end` get no messages.
     fn open_round<R>(
         &mut self,
         input: Option<RoundInput>,
-        level: Option<u32>,
+        end: Option<Position>,
         run: impl FnOnce(&mut Round<S>) -> RoundResult<R>,
     ) -> RoundResult<R> {
         let member_count = input.map_or(0, |input| input.search.balancer.capacities.len());
         let destinations = &Destinations {
             space: &*self.shards.space,
             shards: &self.shards,
-            table: RoutingTable::new(&self.shards, member_count, level),
+            table: RoutingTable::new(&self.shards, member_count, end),
             outbox: input.map_or(&NoPeers, |input| input.outbox),
-            log: &self.log,
             budget: &self.shards.storage.budget,
         };
         let threads = &mut self.threads;
@@ -121,14 +107,14 @@ impl<S: StateSpace> ShardExecutor<S> {
             report.sent += std::mem::take(&mut state.router.sent);
             report.received += std::mem::take(&mut state.router.received);
             (report.new_values).merge(self.shards.space.take_new_values(&mut state.context));
+            self.early_report.received += std::mem::take(&mut state.early_traffic);
             if result.is_err() {
+                state.expanded_count = 0;
                 Findings::default().drain_from(&mut state.findings);
             }
         }
         (self.shared_memory).set_bytes(self.shards.space.get_shared_bytes());
-        if !self.shards.storage.has_room_for_optional_data() {
-            self.log.discard_levels();
-        }
+        self.has_failed |= result.is_err();
         match result {
             Ok(result) => report.result = result,
             Err(RoundError::Fatal(error)) => return Err(*error),
@@ -148,7 +134,7 @@ impl<S: StateSpace> ShardExecutor<S> {
         }
         // After a failed read other files are likely to be lost too, and finding them one by one
         // would cost a recovery each.
-        self.shards.clear_all_shards();
+        self.shards.clear_owned_shards();
         self.data_loss_count += 1;
         if self.data_loss_count > MAX_DATA_LOSS_COUNT {
             return Err(EngineError::Exhausted(format!(
@@ -161,7 +147,8 @@ impl<S: StateSpace> ShardExecutor<S> {
 
     fn dispatch_step(&mut self, input: RoundInput) -> RoundResult<StepResult> {
         let (step, start) = (&input.search.step, Instant::now());
-        (self.shards.space).adopt_distribution(&input.search.ledger.key.bits, &input.search.wire);
+        (self.shards.space)
+            .adopt_distribution(&input.search.ledger.sharding.key.bits, &input.search.wire);
         if let RoundStep::Liveness(check) = step {
             return self.run_liveness_round(input, &check.operations);
         }
@@ -170,28 +157,31 @@ impl<S: StateSpace> ShardExecutor<S> {
             return self.take_inventory(input).map(StepResult::Inventory);
         }
         self.prepare_shards(input)?;
+        if input.is_save_due && !matches!(step, RoundStep::Level(_)) {
+            self.open_round(None, None, |round| round.save_shards())?;
+        }
         if input.search.receives_entries() && !input.batches.is_empty() {
             self.open_round(Some(input), None, |round| {
                 round.insert_batches(input.batches)
             })?;
         }
-        let level = match step {
+        let end = match step {
             RoundStep::Seed if input.search.map.shards[0].owner != input.member => {
                 return Ok(StepResult::None);
             }
-            RoundStep::Seed => Some(0),
-            RoundStep::Level(step) => Some(step.level + 1),
+            RoundStep::Seed => Some(Position::new(0, WHOLE, 0)),
+            RoundStep::Level(step) => Some(input.search.get_piece_end(*step)),
             _ => None,
         };
         let (effort, mut numbers) = (self.effort, std::mem::take(&mut self.numbers));
-        let mut result = self.open_round(Some(input), level, |round| {
+        let mut result = self.open_round(Some(input), end, |round| {
             run_step(round, input, effort, &mut numbers)
         })?;
         self.numbers = numbers;
         if let (RoundStep::Level(step), StepResult::Level(report)) = (step, &mut result) {
             self.measure_load(input, *step, start, report);
         }
-        self.shards.clear_retired_shards();
+        self.shards.retired.clear();
         Ok(result)
     }
 
@@ -202,6 +192,7 @@ impl<S: StateSpace> ShardExecutor<S> {
     ) -> RoundResult<StepResult> {
         let mut graph = self.liveness_graph.take();
         let result = self.open_round(Some(input), None, |round| {
+            round.save_shards_if_due(input)?;
             liveness::run_operations(round, input, operations, &mut graph)
         });
         self.liveness_graph = graph;
@@ -222,18 +213,20 @@ impl<S: StateSpace> ShardExecutor<S> {
         start: Instant,
         report: &mut LevelReport,
     ) {
-        let entry_count = report.levels.iter().map(|level| level.0.entry_count).sum();
-        let micros = start.elapsed().as_micros() as u64;
-        tracing::trace!(step.level, entry_count, micros, "explored a level");
-        let unshared_micros = match (step.is_stealing, &report.levels[..]) {
-            (true, [(inserted, expanded)]) => {
-                let stolen_share =
-                    1.0 - expanded.count as f64 / inserted.count_checksum.count.max(1) as f64;
+        let (entry_count, micros) = (
+            report.listed_entry_count,
+            start.elapsed().as_micros() as u64,
+        );
+        tracing::trace!(step.level, entry_count, micros, "explored a piece");
+        let unshared_micros = match step.is_stealing {
+            true => {
+                let stolen_count = entry_count.saturating_sub(report.expanded_entry_count);
+                let stolen_share = stolen_count as f64 / entry_count.max(1) as f64;
                 let gain = input.search.balancer.costs.estimate_stealing_gain();
                 let ratio = 1.0 / (1.0 - stolen_share * gain.max(0.0));
                 (micros as f64 * ratio.min(MAX_UNSHARED_RATIO)) as u64
             }
-            _ => micros,
+            false => micros,
         };
         if !step.is_replay {
             self.effort.entry_count += entry_count;
@@ -256,116 +249,126 @@ impl<S: StateSpace> ShardExecutor<S> {
             ..(input.search.balancer).measure_load(
                 input.member as usize,
                 &sizes,
-                entry_count,
+                report.levels.iter().map(|level| level.0.entry_count).sum(),
                 total,
             )
         };
     }
 
     fn take_inventory(&mut self, input: RoundInput) -> RoundResult<InventoryReport> {
-        let saved_shards = std::mem::take(&mut self.saved_shards);
-        if !saved_shards.is_empty() {
-            self.adopt_codec(input);
-            self.shards.key = input.search.ledger.key.clone();
-            let ranges = saved_shards.iter().map(|saved| saved.range.clone());
-            self.shards.owned = ranges
-                .map(|range| self.shards.create_shard(range))
-                .collect();
-            let result = self.open_round(None, None, |round| {
-                persistence::restore_shards(round, &saved_shards)
-            });
-            match &result {
-                // The next epoch loads them again.
-                Err(RoundError::Fatal(_)) => {
-                    (self.saved_shards, self.shards.owned) = (saved_shards, Vec::new())
-                }
-                Err(RoundError::Interrupted(_)) => self.shards.clear_all_shards(),
-                Ok(()) => {}
-            }
-            result?;
-        }
-        self.shards.clear_retired_shards();
+        self.shards.retired.clear();
         // A loss that shows only later would cost another recovery.
         if (self.shards.owned.iter()).any(|shard| shard.states.lock().has_lost_file()) {
-            self.shards.clear_all_shards();
+            self.shards.clear_owned_shards();
         }
-        let fingerprint = self.shards.space.get_compiled().fingerprint;
+        self.numbers = LevelNumbers::default();
+        self.discard_traffic();
+        self.open_round(None, None, |round| {
+            round.visit_shards(|state, shard| {
+                let mut states = shard.states.lock();
+                let _workspace = states.reserve_workspace();
+                states.discard_uncommitted_levels(&mut state.context)?;
+                states.spill_if_over_budget(&mut state.context)
+            })
+        })?;
+        let ledger = &input.search.ledger;
+        let shardings = ledger.previous_sharding.iter().chain([&ledger.sharding]);
         Ok(InventoryReport {
-            ledger: input.search.ledger.clone(),
+            ledger: ledger.clone(),
             planning: input.search.planning.clone().into(),
             wire_generation: input.search.wire.generation,
-            shards: [(
-                self.shards.key.clone(),
-                self.shards.list_assignments(input.member),
-            )]
-            .into(),
+            shardings: shardings.cloned().collect(),
             members: vec![MemberInventory {
                 index: input.member,
                 capacity: self.capacity,
                 speed_factor: self.speed_factor,
-                is_short_of_space: self.shards.storage.is_short_of_space(),
-                fingerprint,
+                chains: self.shards.list_chains(),
+                fingerprint: self.shards.space.get_compiled().fingerprint,
             }],
         })
     }
 
-    /// Adopts a new map and rolls the kept shards back to it, and discards unwanted traffic.
-    fn prepare_shards(&mut self, input: RoundInput) -> RoundResult {
-        let search = input.search;
-        let is_new_map = !Arc::ptr_eq(&search.map, &self.shards.map);
-        if is_new_map {
-            self.effort = Effort::default();
-            self.speed_factor = search.balancer.speed_factors[input.member as usize];
-            if self.shards.key != search.ledger.key {
-                self.log.forget_levels();
-            }
-            (self.shards).apply_map(&search.map, &search.ledger.key, input.member);
-        } else if search.step.consumes_traffic() || search.in_flight.count == 0 {
-            return Ok(());
+    /// Forgets the messages that no round will check. Those that a shard has inserted stay there.
+    fn discard_traffic(&self) {
+        for shard in &self.shards.owned {
+            shard.inbox.lock().clear();
+            shard.states.lock().take_inserted_count();
         }
-        if !matches!(search.step, RoundStep::Transfer) {
-            self.shards.clear_retired_shards();
-        }
-        self.open_round(Some(input), None, |round| {
-            round.visit_shards(|state, shard| {
-                shard.inbox.lock().clear();
-                let mut states = shard.states.lock();
-                let _workspace = states.reserve_workspace();
-                states.discard_open_level(&mut state.context);
-                if is_new_map && !search.holds_next_level {
-                    states.roll_back(&mut state.context, shard.level_count.load(Relaxed))?;
-                }
-                states.spill_if_over_budget(&mut state.context)
-            })
-        })?;
-        if is_new_map {
-            self.adopt_codec(input);
-        }
-        Ok(())
     }
 
-    /// No shard may have an open level or an entry in its inbox.
-    fn adopt_codec(&self, input: RoundInput) {
-        if let Some(summary) = &input.search.ledger.codec {
+    /// Adopts a new map, and discards the traffic that the step does not consume.
+    fn prepare_shards(&mut self, input: RoundInput) -> RoundResult {
+        let search = input.search;
+        if !search.step.consumes_traffic() {
+            self.discard_traffic();
+        }
+        if Arc::ptr_eq(&search.map, &self.shards.map) {
+            return Ok(());
+        }
+        self.effort = Effort::default();
+        self.speed_factor = search.balancer.speed_factors[input.member as usize];
+        let layout = (search.ledger.sharding).compute_layout(&search.ledger.strategy);
+        let opened = self.shards.apply_map(&search.map, layout, input.member);
+        let has_open_entries = |shard: &Arc<OwnedShard<S>>| shard.states.lock().has_open_entries();
+        let shards = self.shards.owned.iter().chain(&self.shards.retired);
+        if let Some(summary) = &search.ledger.codec
+            && !shards.into_iter().any(has_open_entries)
+        {
             self.shards.space.adopt_codec(summary);
+        }
+        if matches!(search.step, RoundStep::Transfer) {
+            // The transfer sends all levels, so an earlier copy would have them twice.
+            opened.iter().for_each(|shard| shard.clear());
+            return Ok(());
+        }
+        self.shards.retired.clear();
+        self.load_shards(input, &opened)
+    }
+
+    /// Loads the `opened` shards, and checks that all owned ones have the positions of the map.
+    fn load_shards(&mut self, input: RoundInput, opened: &[Arc<OwnedShard<S>>]) -> RoundResult {
+        let result = self.open_round(None, None, |round| {
+            round.run_tasks(opened, |state, shard| {
+                shard.states.lock().load(&mut state.context)
+            })
+        });
+        if result.is_err() {
+            let is_opened = |shard: &_| opened.iter().any(|other| Arc::ptr_eq(shard, other));
+            self.shards.owned.retain(|shard| !is_opened(shard));
+            self.shards.map = Arc::default();
+        }
+        result?;
+        let assignments = (input.search.map.shards.iter()).filter(|it| it.owner == input.member);
+        let mut shards = self.shards.owned.iter().zip(assignments);
+        match shards
+            .all(|(shard, assignment)| shard.states.lock().get_position() >= assignment.position)
+        {
+            true => Ok(()),
+            false => Err(Interruption::ShortChain.into()),
         }
     }
 }
 
 impl<S: StateSpace> Executor for ShardExecutor<S> {
     fn run_step(&mut self, input: RoundInput) -> Result<Report, EngineError> {
+        let early_report = std::mem::take(&mut self.early_report);
+        let is_inventory = matches!(input.search.step, RoundStep::Inventory);
+        if early_report.interruption.is_some() && !is_inventory {
+            return Ok(early_report);
+        }
+        self.has_failed = false;
         let result = self.dispatch_step(input);
-        let (mut report, early_report) = (
-            self.create_report(result)?,
-            std::mem::take(&mut self.early_report),
-        );
-        if !matches!(input.search.step, RoundStep::Inventory) {
+        let mut report = self.create_report(result)?;
+        if !is_inventory {
             report.merge(early_report)?;
         }
         Ok(report)
     }
 
     fn insert_early_batches(&mut self, batches: &[Vec<u8>]) -> Result<(), EngineError> {
+        if self.has_failed {
+            return Ok(());
+        }
         let start = Instant::now();
         let result = self.open_round(None, None, |round| {
             let destinations = round.destinations;
@@ -385,7 +388,11 @@ impl<S: StateSpace> Executor for ShardExecutor<S> {
         };
         let chunks: Vec<_> =
             postcard::from_bytes(chunk).map_err(describe_error("malformed chunk"))?;
-        let result = self.open_round(Some(input), Some(step.level + 1), |round| {
+        if self.has_failed {
+            return Ok(Report::default());
+        }
+        let end = input.search.get_piece_end(step);
+        let result = self.open_round(Some(input), Some(end), |round| {
             level::expand_stolen_chunks(round, &chunks, step)
         });
         // The costs are those of an owner.
@@ -395,32 +402,24 @@ impl<S: StateSpace> Executor for ShardExecutor<S> {
         })
     }
 
-    fn complete_levels(&mut self, level_count: u32) {
-        self.shards.complete_levels(level_count);
+    fn commit_position(&mut self, position: Position) {
+        // An insertion that has failed since the report may have lost an open level.
+        if !self.has_failed {
+            self.shards.commit_position(position);
+        }
     }
 
     fn count_stored_states(&self) -> u128 {
         self.shards.measure_shards().1
     }
 
-    fn save_shards(
-        &mut self,
-        key: &OwnershipKey,
-        deadline: Option<Instant>,
-    ) -> Option<Vec<SavedShard>> {
-        // A checkpoint that has not been loaded yet is better than the empty shards.
-        if !self.saved_shards.is_empty() || self.shards.key != *key {
-            return None;
-        }
-        let result = self.open_round(None, None, |round| {
-            persistence::save_shards(round, deadline)
-        });
-        result
-            .inspect_err(|error| tracing::warn!("a checkpoint failed: {error:?}"))
-            .ok()
+    fn get_save_time(&self) -> Duration {
+        self.threads.save_time
     }
 
-    fn clear_shards(&mut self) {
-        self.shards.clear_all_shards();
+    fn save_shards(&mut self) {
+        if let Err(error) = self.open_round(None, None, |round| round.save_shards()) {
+            tracing::warn!("a checkpoint failed: {error:?}");
+        }
     }
 }

@@ -11,7 +11,6 @@ mod level_sample;
 mod liveness;
 pub mod member;
 mod owned_shards;
-mod persistence;
 mod ranking;
 mod round;
 mod router;

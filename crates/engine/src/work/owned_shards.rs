@@ -1,15 +1,15 @@
 //! The shards that a member holds, and how they follow the shard map.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use foldhash::HashMap;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Hook;
-use crate::search::shard_map::{Assignment, OwnershipKey, ShardMap};
+use crate::search::position::Position;
+use crate::search::report::ChainInventory;
+use crate::search::shard_map::{ChainId, ShardMap};
 use crate::space::StateSpace;
 use crate::store::history::ChunkSlice;
 use crate::store::{OwnedShard, Storage};
@@ -17,10 +17,8 @@ use crate::store::{OwnedShard, Storage};
 pub struct OwnedShards<S: StateSpace> {
     pub space: Arc<S>,
     pub storage: Storage,
-    /// Identifies the strategy in segments.
-    identity: u64,
-    /// The key of the shards in `owned`.
-    pub key: OwnershipKey,
+    /// The [`ChainId::layout`] of the shards in `owned`.
+    layout: u64,
     pub map: Arc<ShardMap>,
     /// The index of this member in `map`.
     pub member: u32,
@@ -33,12 +31,11 @@ pub struct OwnedShards<S: StateSpace> {
 }
 
 impl<S: StateSpace> OwnedShards<S> {
-    pub fn new(space: Arc<S>, storage: Storage, identity: u64) -> Self {
+    pub fn new(space: Arc<S>, storage: Storage) -> Self {
         Self {
             space,
             storage,
-            identity,
-            key: OwnershipKey::default(),
+            layout: 0,
             map: Arc::default(),
             member: 0,
             has_liveness_graph: false.into(),
@@ -47,54 +44,65 @@ impl<S: StateSpace> OwnedShards<S> {
         }
     }
 
-    pub fn create_shard(&self, range: Range<u64>) -> Arc<OwnedShard<S>> {
-        let key = postcard::to_stdvec(&self.key).expect("a key is serializable");
-        let identity = xxh3_64_with_seed(&key, self.identity);
-        (self.storage).create_shard(&self.space, range, self.key.sequence, identity)
-    }
-
-    pub fn list_assignments(&self, owner: u32) -> Vec<Assignment> {
-        let assignments = self.owned.iter().map(|shard| Assignment {
+    fn get_chain_id(&self, shard: &OwnedShard<S>) -> ChainId {
+        ChainId {
+            layout: self.layout,
             range: shard.range.clone(),
-            owner,
-            level_count: shard.level_count.load(Relaxed),
-        });
-        assignments.collect()
+        }
     }
 
-    /// Keeps the shards that `map` gives to `member` unchanged, creates its others empty, and
-    /// retires the rest. Another `key` retires all.
-    pub fn apply_map(&mut self, map: &Arc<ShardMap>, key: &OwnershipKey, member: u32) {
-        if self.key != *key {
-            self.key = key.clone();
+    /// Lists the owned shards, and the other chains of the member.
+    pub fn list_chains(&self) -> Vec<ChainInventory> {
+        let held = self.storage.list_chain_positions().into_iter();
+        let mut chains = HashMap::from_iter(held.map(|(id, position)| (id, (position, false))));
+        for shard in &self.owned {
+            let position = shard.states.lock().get_position();
+            chains.insert(self.get_chain_id(shard), (position, true));
+        }
+        let create_inventory = |(id, (position, is_owner))| ChainInventory {
+            id,
+            position,
+            is_owner,
+        };
+        chains.into_iter().map(create_inventory).collect()
+    }
+
+    /// Keeps the shards that `map` gives to `member` unchanged, opens its others, and retires the rest.
+    /// Another `layout` retires all. Returns the opened shards.
+    pub fn apply_map(
+        &mut self,
+        map: &Arc<ShardMap>,
+        layout: u64,
+        member: u32,
+    ) -> Vec<Arc<OwnedShard<S>>> {
+        if std::mem::replace(&mut self.layout, layout) != layout {
             self.retired.append(&mut self.owned);
         }
         let previous = self.owned.drain(..);
         let mut previous = HashMap::from_iter(previous.map(|shard| (shard.range.clone(), shard)));
         (self.map, self.member) = (Arc::clone(map), member);
+        let mut opened = Vec::new();
         for assignment in map.shards.iter().filter(|shard| shard.owner == member) {
-            let kept = previous.remove(&assignment.range);
-            let shard = kept.unwrap_or_else(|| self.create_shard(assignment.range.clone()));
-            shard.level_count.fetch_min(assignment.level_count, Relaxed);
-            self.owned.push(shard);
+            let range = assignment.range.clone();
+            self.owned.push(previous.remove(&range).unwrap_or_else(|| {
+                let shard = (self.storage).open_shard(&self.space, ChainId { layout, range });
+                opened.push(Arc::clone(&shard));
+                shard
+            }));
         }
         self.retired.extend(previous.into_values());
         self.retired.sort_by_key(|shard| shard.range.start);
+        opened
     }
 
-    pub fn clear_retired_shards(&mut self) {
-        self.retired.drain(..).for_each(|shard| shard.clear());
-    }
-
-    pub fn clear_all_shards(&mut self) {
+    /// Empties the shards and deletes their chains.
+    pub fn clear_owned_shards(&mut self) {
         self.owned.iter().for_each(|shard| shard.clear());
-        self.clear_retired_shards();
     }
 
-    /// Records that every shard holds the levels below `level_count`.
-    pub fn complete_levels(&self, level_count: u32) {
+    pub fn commit_position(&self, position: Position) {
         for shard in &self.owned {
-            shard.level_count.fetch_max(level_count, Relaxed);
+            shard.states.lock().commit(position);
         }
     }
 

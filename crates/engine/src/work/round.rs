@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
 
 use fleetcheck_liveness::LeastState;
 use parking_lot::Mutex;
 
+use super::executor::RoundInput;
 use super::router::Destinations;
 use super::threads::{ThreadState, Threads};
 use super::wire;
@@ -62,6 +64,25 @@ impl<S: StateSpace> Round<'_, S> {
         })
     }
 
+    /// Appends what the shards have committed to their chains. It also runs after an abort.
+    pub fn save_shards(&mut self) -> RoundResult {
+        let (shards, next_index) = (&self.destinations.shards.owned, AtomicUsize::new(0));
+        let start = Instant::now();
+        let result = (self.threads).run_until_idle(shards.len(), self.destinations, |state| {
+            let shard = shards.get(next_index.fetch_add(1, Relaxed))?;
+            Some(shard.states.lock().save(&mut state.context))
+        });
+        self.threads.save_time += start.elapsed();
+        result
+    }
+
+    pub fn save_shards_if_due(&mut self, input: RoundInput) -> RoundResult {
+        match input.is_save_due {
+            true => self.save_shards(),
+            false => Ok(()),
+        }
+    }
+
     /// Cuts `chunks` so that every thread gets several.
     pub fn split_chunks(&self, chunks: Vec<ChunkSlice>) -> Vec<ChunkSlice> {
         let entry_count: usize = chunks.iter().map(|chunk| chunk.range.len()).sum();
@@ -70,7 +91,11 @@ impl<S: StateSpace> Round<'_, S> {
         let mut slices = Vec::new();
         for ChunkSlice { source, range } in chunks {
             let is_saved = matches!(source, ChunkSource::Saved(..));
-            let length = if is_saved { range.len() } else { task_length };
+            let length = if is_saved {
+                range.len().max(1)
+            } else {
+                task_length
+            };
             slices.extend(range.clone().step_by(length).map(|start| ChunkSlice {
                 source: source.clone(),
                 range: start..range.end.min(start + length),

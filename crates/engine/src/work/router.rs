@@ -10,12 +10,12 @@ use super::frontier::Frontier;
 use super::owned_shards::OwnedShards;
 use super::wire;
 use crate::error::{RoundResult, ensure};
+use crate::search::position::Position;
 use crate::search::report::Traffic;
 use crate::search::shard_map::{HASH_LIMIT, ShardMap};
 use crate::space::{Form, StateSpace};
 use crate::store::inbox::Channel;
 use crate::store::memory::{MemoryBudget, Pressure};
-use crate::store::sender_log::SenderLog;
 use crate::{Hook, Outbox};
 
 /// The words in one thread's buffers for local shards, and the bounds on each buffer.
@@ -39,11 +39,11 @@ pub struct RoutingTable<'a> {
 }
 
 impl<'a> RoutingTable<'a> {
-    /// The shards that already hold `level` get nothing.
+    /// The shards that have reached the position `end` get nothing.
     pub fn new<S: StateSpace>(
         shards: &'a OwnedShards<S>,
         member_count: usize,
-        level: Option<u32>,
+        end: Option<Position>,
     ) -> Self {
         let (map, owned_count) = (&*shards.map, shards.owned.len());
         let mut owned_indexes = 0..;
@@ -52,7 +52,7 @@ impl<'a> RoutingTable<'a> {
                 true => owned_indexes.next().expect("the range is unbounded"),
                 false => owned_count as u32 + shard.owner,
             };
-            match level.is_some_and(|level| shard.level_count > level) {
+            match end.is_some_and(|end| shard.position >= end) {
                 true => (owned_count + member_count) as u32,
                 false => index,
             }
@@ -90,7 +90,6 @@ pub struct Destinations<'a, S: StateSpace> {
     pub shards: &'a OwnedShards<S>,
     pub table: RoutingTable<'a>,
     pub outbox: &'a dyn Outbox,
-    pub log: &'a SenderLog,
     pub budget: &'a MemoryBudget,
 }
 
@@ -380,7 +379,15 @@ impl MessageRouter {
             let states = states.filter(|states| states.accepts_entries());
             let is_inserted = states.is_some();
             match states {
-                Some(mut states) => states.insert_entries(context, rows)?,
+                Some(mut states) => {
+                    // No recovery would remove the states of another level.
+                    ensure!(
+                        channel == Channel::Successors(states.get_level_count()),
+                        "a shard with {} levels received {channel:?}",
+                        states.get_level_count()
+                    );
+                    states.insert_entries(context, rows)?
+                }
                 None => (shard.inbox.lock()).push_buffer(space, context, channel, rows)?,
             }
             match &mut self.frontier {
@@ -396,7 +403,6 @@ impl MessageRouter {
             let batch = wire::encode_batch(space, context, channel, rows)?;
             self.remote_count += count_messages();
             self.sent += wire::checksum_batch(&batch);
-            destinations.log.append_batch(member, &batch);
             destinations.outbox.send_batch(member, batch)?;
         } else {
             self.sent.count = self.sent.count.wrapping_sub(count_messages());

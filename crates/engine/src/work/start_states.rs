@@ -61,6 +61,8 @@ fn send_start_state_range<S: StateSpace>(
     let (space, compiled) = (destinations.space, destinations.space.get_compiled());
     let description = compiled.get_description();
     let mut send_entries = |context: &mut S::Context, entries: &[u64]| {
+        // A stopped canonicalizer leaves a state as it is, and an open level outlives its epoch.
+        compiled.check_abort()?;
         let rows = (entries, Form::Entries);
         router.send_rows(Channel::Successors(0), rows, context, destinations)
     };

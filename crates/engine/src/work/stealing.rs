@@ -1,7 +1,7 @@
 //! The encoded chunks of a level, which this member's threads and thieves take from one queue.
 //!
-//! Nothing tracks a stolen chunk: the thief counts its states as expanded, so the level cannot
-//! close without them.
+//! Nothing tracks a stolen chunk: the thief counts its states as expanded, so the piece cannot
+//! be committed without them.
 
 use fleetcheck_model::memory_shares;
 use parking_lot::Mutex;
@@ -20,8 +20,6 @@ struct Queue {
     chunks: Vec<Vec<u8>>,
     /// The size of the chunks that were pushed in this round.
     pushed_bytes: u64,
-    /// Copies of the stolen chunks, for the sender log.
-    stolen_chunks: Vec<Vec<u8>>,
     request_count: usize,
     round: u64,
     /// Every chunk of the round has been pushed.
@@ -96,13 +94,6 @@ impl ChunkQueue {
             stolen.extend(chunk);
         }
         let reply = postcard::to_stdvec(&stolen).expect("bytes are serializable");
-        queue.stolen_chunks.append(&mut stolen);
         StealReply::Chunk(reply)
-    }
-
-    /// Returns the chunks that thieves have taken, unless they can still take more.
-    pub fn take_stolen_chunks(&self) -> Option<Vec<Vec<u8>>> {
-        let queue = &mut *self.queue.lock();
-        (queue.chunks.is_empty()).then(|| std::mem::take(&mut queue.stolen_chunks))
     }
 }

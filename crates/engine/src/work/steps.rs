@@ -7,6 +7,7 @@ use super::{audit, level, level_sample, transfer};
 use crate::error::{Interruption, RoundResult};
 use crate::search::load::Effort;
 use crate::search::numbering::RankPhase;
+use crate::search::position::WHOLE;
 use crate::search::report::{ShardMeasurements, StepResult};
 use crate::search::step::RoundStep;
 use crate::space::StateSpace;
@@ -23,7 +24,8 @@ pub fn run_step<S: StateSpace>(
     }
     Ok(match &input.search.step {
         RoundStep::Seed => StepResult::Seed(round.send_start_states()?),
-        RoundStep::Level(step) if input.search.ledger.width == 0 && !step.is_replay => {
+        RoundStep::Level(step) if level::is_narrow(round, input, *step) => {
+            round.save_shards_if_due(input)?;
             StepResult::Level(level::explore_narrow_levels(round, *step)?)
         }
         RoundStep::Level(step) => {
@@ -40,13 +42,22 @@ pub fn run_step<S: StateSpace>(
                 return Err(Interruption::ShallowViolation.into());
             }
             level::close_shards(round, step.level)?;
-            let mut numbers = std::mem::take(numbers).complete_numbers(round, input, *step)?;
-            StepResult::Level(level::explore_level(
-                round,
-                *step,
-                &mut numbers,
-                input.chunks,
-            )?)
+            round.save_shards_if_due(input)?;
+            if step.is_first {
+                *numbers = std::mem::take(numbers).complete_numbers(round, input, *step)?;
+            }
+            let report = level::explore_piece(round, input, *step, numbers)?;
+            if step.to == WHOLE {
+                *numbers = LevelNumbers::default();
+            }
+            StepResult::Level(report)
+        }
+        RoundStep::Commit { previous } => {
+            round.visit_shards(|state, shard| {
+                let mut states = shard.states.lock();
+                level::receive_successors(state, &mut states, shard, previous.level + 1)
+            })?;
+            StepResult::None
         }
         RoundStep::Rank { next, phase } => {
             if matches!(phase, RankPhase::Sample) {
@@ -62,7 +73,7 @@ pub fn run_step<S: StateSpace>(
                 router.send_opaque_batch(proposer, sample, destinations)?;
             }
             StepResult::Measurements(ShardMeasurements {
-                pieces: Vec::new(),
+                parts: Vec::new(),
                 efforts: vec![(input.member, effort)],
             })
         }
@@ -76,8 +87,8 @@ pub fn run_step<S: StateSpace>(
             StepResult::Distribution(space.propose_distribution(context, &samples, member_count)?)
         }
         RoundStep::MeasureShards(measurement) => StepResult::Measurements(ShardMeasurements {
-            pieces: round.visit_shards(|state, shard| {
-                transfer::split_shard_into_pieces(
+            parts: round.visit_shards(|state, shard| {
+                transfer::split_shard_into_parts(
                     &mut state.context,
                     shard,
                     *measurement,
@@ -91,7 +102,9 @@ pub fn run_step<S: StateSpace>(
             StepResult::None
         }
         RoundStep::Install => {
-            round.visit_shards(transfer::install_shard)?;
+            let level_count = input.search.count_transferred_levels();
+            round
+                .visit_shards(|state, shard| transfer::install_shard(state, shard, level_count))?;
             StepResult::None
         }
         RoundStep::Audit => StepResult::Audit(audit::audit_shards(

@@ -1,7 +1,7 @@
 //! Runs tasks on a member's threads.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fleetcheck_liveness::{ThreadControl, ThreadPool};
 
@@ -14,6 +14,7 @@ use crate::error::{RoundError, RoundResult};
 use crate::search::findings::Findings;
 use crate::search::load::Costs;
 use crate::search::merge::Merge;
+use crate::search::report::Traffic;
 use crate::space::StateSpace;
 use crate::{Hook, catch_panic};
 
@@ -28,6 +29,10 @@ pub struct ThreadState<S: StateSpace> {
     pub sampler: Sampler,
     pub findings: Findings,
     pub costs: Costs,
+    /// The entries that it has expanded since the last report.
+    pub expanded_count: u64,
+    /// The batches of the running round that it has inserted. The next round reports them.
+    pub early_traffic: Traffic,
     task_count: u64,
 }
 
@@ -41,15 +46,31 @@ impl<S: StateSpace> ThreadState<S> {
             batch_sizer: BatchSizer::new(),
             sampler: Sampler::new(index == 0),
             costs: Costs::default(),
+            expanded_count: 0,
+            early_traffic: Traffic::default(),
             task_count: 0,
             findings: Findings::new(space.get_compiled().get_description()),
         }
     }
 
+    /// Like [`Self::insert_batch`], for a batch of the running round.
+    pub fn insert_early_batch(
+        &mut self,
+        batch: &[u8],
+        destinations: &Destinations<S>,
+    ) -> RoundResult {
+        self.early_traffic += wire::checksum_batch(batch);
+        self.insert_messages(batch, destinations)
+    }
+
     /// Passes the messages of another member's `batch` to their shards.
     pub fn insert_batch(&mut self, batch: &[u8], destinations: &Destinations<S>) -> RoundResult {
-        let (context, start) = (&mut self.context, Instant::now());
         self.router.received += wire::checksum_batch(batch);
+        self.insert_messages(batch, destinations)
+    }
+
+    fn insert_messages(&mut self, batch: &[u8], destinations: &Destinations<S>) -> RoundResult {
+        let (context, start) = (&mut self.context, Instant::now());
         let (channel, messages) = wire::decode_batch(destinations.space, context, batch)?;
         let message_count =
             (self.router).receive_messages(channel, &messages, context, destinations)?;
@@ -61,12 +82,14 @@ impl<S: StateSpace> ThreadState<S> {
 
 pub struct Threads<S: StateSpace> {
     pub pool: ThreadPool<ThreadState<S>>,
+    pub save_time: Duration,
 }
 
 impl<S: StateSpace> Threads<S> {
     pub fn new(thread_count: usize) -> Self {
         Self {
             pool: ThreadPool::new(thread_count, crate::STACK_SIZE),
+            save_time: Duration::ZERO,
         }
     }
 

@@ -1,7 +1,5 @@
 //! A thread's tasks when shards split or move. The ledger checks a transfer like any traffic.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use parking_lot::Mutex;
 
 use super::chunk_stream::ChunkStream;
@@ -9,7 +7,8 @@ use super::round::Round;
 use super::router::Destinations;
 use super::threads::ThreadState;
 use crate::error::RoundResult;
-use crate::search::placement::Piece;
+use crate::search::placement::ShardPart;
+use crate::search::position::Position;
 use crate::search::shard_map::Assignment;
 use crate::search::step::MeasureShardsStep;
 use crate::space::{Form, StateSpace};
@@ -19,17 +18,17 @@ use crate::store::inbox::Channel;
 /// A shard is cut by the placements of at most about this many of its entries.
 const MAX_SAMPLE_COUNT: u64 = 1 << 16;
 
-/// Returns a shard as pieces. A core is never cut.
-pub fn split_shard_into_pieces<S: StateSpace>(
+/// Returns a shard as parts. A core is never cut.
+pub fn split_shard_into_parts<S: StateSpace>(
     context: &mut S::Context,
     shard: &OwnedShard<S>,
     MeasureShardsStep {
-        piece_size,
+        part_size,
         first_level,
         ..
     }: MeasureShardsStep,
     destinations: &Destinations<S>,
-) -> RoundResult<Vec<Piece>> {
+) -> RoundResult<Vec<ShardPart>> {
     let (space, history) = (destinations.space, &shard.states.lock().history);
     let indexes = history.count_chunks_below(first_level)?..history.get_chunk_count();
     let mut remaining_count =
@@ -37,7 +36,7 @@ pub fn split_shard_into_pieces<S: StateSpace>(
     let stride = remaining_count.div_ceil(MAX_SAMPLE_COUNT);
     let (mut placements, mut entries, mut position) = (Vec::new(), Vec::new(), 0..);
     let mut hashes = Vec::new();
-    for index in indexes.filter(|_| remaining_count > 2 * piece_size) {
+    for index in indexes.filter(|_| remaining_count > 2 * part_size) {
         space.get_compiled().check_abort()?;
         history
             .get_chunk(index)?
@@ -51,31 +50,36 @@ pub fn split_shard_into_pieces<S: StateSpace>(
     }
     placements.sort_unstable();
 
-    let create_piece = |range, entry_count| Piece {
+    let create_part = |range, entry_count| ShardPart {
         assignment: Assignment {
             range,
             owner: destinations.shards.member,
-            level_count: shard.level_count.load(Relaxed),
+            position: Position::default(),
         },
         entry_count,
     };
-    let (mut pieces, mut start, mut entry_count) = (Vec::new(), shard.range.start, 0);
+    let (mut parts, mut start, mut entry_count) = (Vec::new(), shard.range.start, 0);
     for equal_placements in placements.chunk_by(u64::eq) {
-        if entry_count >= piece_size {
-            pieces.push(create_piece(start..equal_placements[0], entry_count));
+        if entry_count >= part_size {
+            parts.push(create_part(start..equal_placements[0], entry_count));
             remaining_count -= std::mem::take(&mut entry_count);
             start = equal_placements[0];
         }
         entry_count += stride * equal_placements.len() as u64;
     }
-    pieces.push(create_piece(start..shard.range.end, remaining_count));
-    Ok(pieces)
+    parts.push(create_part(start..shard.range.end, remaining_count));
+    Ok(parts)
 }
 
-/// Sends every level of the shards that the map no longer has, and empties them.
+/// Sends every level of the shards that the map no longer has. Their chains stay.
 pub fn redistribute_shards<S: StateSpace>(round: &mut Round<S>) -> RoundResult {
     let (destinations, retired) = (round.destinations, &round.destinations.shards.retired);
-    (retired.iter()).for_each(|shard| shard.states.lock().discard_table());
+    round.run_tasks(retired, |state, shard| {
+        let mut states = shard.states.lock();
+        states.discard_open_level(&mut state.context);
+        states.discard_table();
+        Ok(())
+    })?;
     // A change of level flushes every buffer, so all shards go through the levels together.
     let chunks = ChunkStream::new(retired)?;
     let (chunk_count, chunks) = (chunks.chunk_count, Mutex::new(chunks));
@@ -85,24 +89,26 @@ pub fn redistribute_shards<S: StateSpace>(round: &mut Round<S>) -> RoundResult {
         chunk.read_entries(destinations.space, context, &mut entries)?;
         let channel = Channel::Transfers(level);
         (state.router).send_rows(channel, (&entries, Form::Entries), context, destinations)
-    })?;
-    retired.iter().for_each(|shard| shard.clear());
-    Ok(())
+    })
 }
 
-/// Inserts the transferred levels of a new shard.
+/// Inserts the transferred levels of a new shard, which then has `level_count`.
 pub fn install_shard<S: StateSpace>(
     ThreadState {
         context, router, ..
     }: &mut ThreadState<S>,
     shard: &OwnedShard<S>,
+    level_count: u32,
 ) -> RoundResult {
     let (mut states, mut inbox) = (shard.states.lock(), shard.inbox.lock());
     while let Some(channel @ Channel::Transfers(level)) = inbox.get_first_channel() {
         states.insert_inbox(context, &mut inbox, channel)?;
-        router.received.count += states.get_open_count();
+        router.received.count += states.take_inserted_count();
         states.close_level(context, level, true)?;
         states.spill_closed_levels(context)?;
+    }
+    if states.get_level_count() < level_count {
+        states.close_level(context, level_count - 1, true)?;
     }
     states.spill_if_over_budget(context)
 }

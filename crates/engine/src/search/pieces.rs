@@ -1,0 +1,171 @@
+//! Decides how long a piece is, when a round commits it, and when shards append to their chains.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::Search;
+use super::ledger::Ledger;
+use super::level_report::LevelReport;
+use super::load::Load;
+use super::position::{WHOLE, select_rows};
+use super::step::{LevelStep, RoundStep};
+use super::width::estimate_barrier_micros;
+use crate::{CountChecksum, Hook, Problem, Tuning};
+
+/// A piece on several members lasts this long, and at least this many barriers.
+const PIECE_MICROS: u64 = 1_000_000;
+const BARRIERS_PER_PIECE: u64 = 100;
+/// A search without other members loses progress only with its process.
+const LONE_PIECE_MICROS: u64 = 10_000_000;
+/// After a shorter level, the next one checks the traffic, and is undone if its epoch ends first.
+const MIN_BARRIERS_PER_COMMIT: u64 = 50;
+/// A level that is not closed yet is expected to grow like the last one, within these factors.
+const GROWTH_RANGE: (f64, f64) = (0.5, 4.0);
+/// The chains of the previous sharding are kept for this many saves.
+const RETAINED_SAVE_COUNT: u32 = 5;
+
+/// What the epoch knows about the level at the cursor.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PieceSchedule {
+    /// An estimate until the first piece has been expanded.
+    entry_count: u64,
+    /// In the last piece, on all members together.
+    micros_per_entry: Option<f64>,
+    has_slices: bool,
+    /// The sums over the pieces so far. `expanded` is `None` unless they begin with the level.
+    pub expanded: Option<CountChecksum>,
+    pub load: Load,
+    pub sent_count: u64,
+    /// The levels in the last round.
+    pub level_count: u64,
+    piece_count: u32,
+}
+
+impl PieceSchedule {
+    /// Starts `level` at the fraction `from`.
+    pub fn start_level(&mut self, level: u32, from: u32, ledger: &Ledger) {
+        let entry_count = match ledger.levels.get_recent_levels() {
+            _ if level < ledger.get_level_count() => {
+                ledger.levels.estimate_entry_count(level as usize)
+            }
+            _ if ledger.partial_level.fraction > 0 => ledger.partial_level.level.entry_count,
+            [.., previous, last] => {
+                let growth = last.entry_count as f64 / previous.entry_count as f64;
+                (last.entry_count as f64 * growth.clamp(GROWTH_RANGE.0, GROWTH_RANGE.1)) as u64
+            }
+            _ => 0,
+        };
+        *self = Self {
+            entry_count,
+            micros_per_entry: self.micros_per_entry,
+            expanded: (from == 0).then(CountChecksum::default),
+            sent_count: self.sent_count,
+            ..Self::default()
+        };
+    }
+
+    pub fn record_piece(&mut self, report: &LevelReport, sent_count: u64) {
+        let (level, expanded) = report.levels[0];
+        (self.entry_count, self.has_slices) = (level.entry_count, report.has_slices);
+        if report.listed_entry_count > 0 {
+            self.micros_per_entry =
+                Some(report.expansion_micros as f64 / report.listed_entry_count as f64);
+        }
+        self.expanded.iter_mut().for_each(|sum| *sum += expanded);
+        self.load = self.load.append_piece(report.load);
+        self.sent_count = sent_count + self.sent_count * u64::from(self.piece_count > 0);
+        self.level_count = report.levels.len() as u64;
+        self.piece_count += 1;
+    }
+}
+
+fn compute_piece_micros(member_count: usize) -> u64 {
+    match member_count {
+        1 => LONE_PIECE_MICROS,
+        _ => PIECE_MICROS.max(BARRIERS_PER_PIECE * estimate_barrier_micros(member_count as u64)),
+    }
+}
+
+/// Returns the end of the first of the equal pieces into which the `fractions` of `level` are cut.
+pub fn select_piece_end(
+    search: &Search,
+    level: u32,
+    fractions: Range<u32>,
+    problem: &Problem,
+) -> u32 {
+    let (ledger, pieces) = (&search.ledger, &search.pieces);
+    let piece_count = if ledger.sharding.width == 0 {
+        1
+    } else if problem.hooks.contains(Hook::RandomPieces) {
+        let seed = (search.wire.generation, level, fractions.start);
+        let seed = postcard::to_stdvec(&seed).expect("integers are serializable");
+        fastrand::Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed)).u32(1..4)
+    } else if problem.tuning.ignore_speeds || pieces.has_slices || ledger.strategy.plan.is_some() {
+        1
+    } else {
+        let mean_micros = ledger.elapsed_micros as f64 / ledger.entry_count.max(1) as f64;
+        let rows = select_rows(pieces.entry_count, fractions.clone());
+        let micros =
+            (rows.end - rows.start) as f64 * pieces.micros_per_entry.unwrap_or(mean_micros);
+        (micros / compute_piece_micros(search.balancer.capacities.len()) as f64).round() as u32
+    };
+    fractions.start + (fractions.end - fractions.start).div_ceil(piece_count.max(1))
+}
+
+/// Whether the piece `step`, which has just been expanded, is followed by a round that only commits it.
+pub fn needs_commit(search: &Search, step: LevelStep, problem: &Problem) -> bool {
+    let barrier_micros = estimate_barrier_micros(search.balancer.capacities.len() as u64);
+    let is_long = match problem.hooks.contains(Hook::RandomPieces) {
+        true => (step.level + search.wire.generation).is_multiple_of(2),
+        false => {
+            !problem.tuning.ignore_speeds
+                && search.pieces.load.max_busy_micros > MIN_BARRIERS_PER_COMMIT * barrier_micros
+        }
+    };
+    step.to < WHOLE || !step.is_first || is_long && search.ledger.sharding.width > 0
+}
+
+/// The rounds in which members append to their chains. All do so together, so that they wait for each
+/// other only once.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SaveSchedule {
+    is_due: bool,
+    unsaved_micros: u64,
+    /// Since the sharding has changed, or the epoch has begun.
+    save_count: u32,
+}
+
+impl SaveSchedule {
+    /// Whether members save in a round with `step`.
+    pub fn is_due(&self, step: &RoundStep) -> bool {
+        self.is_due && step.may_save()
+    }
+
+    pub fn record_round(
+        &mut self,
+        step: &RoundStep,
+        busy_micros: u64,
+        member_count: usize,
+        tuning: &Tuning,
+    ) {
+        if self.is_due(step) {
+            (self.unsaved_micros, self.save_count) = (0, self.save_count + 1);
+        }
+        self.unsaved_micros += busy_micros * u64::from(!tuning.ignore_speeds);
+        // Nearly every piece is longer than half of the intended time.
+        let default_micros = compute_piece_micros(member_count) / 2;
+        let interval_micros = (tuning.checkpoint_interval_ms)
+            .map_or(default_micros, |millis| millis.saturating_mul(1000));
+        self.is_due = self.unsaved_micros >= interval_micros;
+    }
+
+    pub fn record_new_sharding(&mut self) {
+        self.save_count = 0;
+    }
+
+    /// Whether the chains of the current sharding are likely to have copies.
+    pub fn has_saved_sharding(&self) -> bool {
+        self.save_count >= RETAINED_SAVE_COUNT
+    }
+}

@@ -1,0 +1,165 @@
+//! Gives each shard to a member that holds the most of it, at the start of an epoch.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
+
+use foldhash::HashMap;
+
+use super::balance::Balancer;
+use super::ledger::Ledger;
+use super::placement::{compute_weights, scale};
+use super::position::Position;
+use super::report::MemberInventory;
+use super::shard_map::{Assignment, ChainId, HASH_LIMIT, ShardMap, Sharding};
+
+#[derive(Clone, Copy)]
+struct Holder {
+    member: u32,
+    position: Position,
+    is_owner: bool,
+}
+
+/// A shard with the members that hold any of its levels.
+struct Candidates {
+    id: ChainId,
+    holders: Vec<Holder>,
+    greatest_position: Position,
+}
+
+impl Candidates {
+    fn get_size(&self) -> u64 {
+        self.id.range.end - self.id.range.start
+    }
+
+    /// Iterates over the holders that add no round to a replay from `least_position`, and no level to the shard.
+    fn iterate_best_holders(&self, least_position: Position) -> impl Iterator<Item = Holder> {
+        let level_start = Position::from_level_count(self.greatest_position.level_count);
+        let holders = self.holders.iter().copied();
+        holders.filter(move |holder| holder.position >= least_position.max(level_start))
+    }
+}
+
+fn list_candidates(
+    sharding: &Sharding,
+    ledger: &Ledger,
+    holders: &HashMap<&ChainId, Vec<Holder>>,
+) -> Vec<Candidates> {
+    let boundaries = sharding.compute_boundary_digest();
+    let create_candidates = |id: ChainId| {
+        let mut holders = holders.get(&id).cloned().unwrap_or_default();
+        for holder in &mut holders {
+            holder.position = holder.position.restrict_to_boundaries(boundaries);
+        }
+        let positions = holders.iter().map(|holder| holder.position);
+        Candidates {
+            greatest_position: positions.max().unwrap_or_default(),
+            id,
+            holders,
+        }
+    };
+    let ids = sharding.list_chains(&ledger.strategy).into_iter();
+    ids.map(create_candidates).collect()
+}
+
+/// Returns the map that needs the shortest replay, gives `ledger` its sharding, and selects its members.
+/// Returns `None` if `members` hold nothing of `shardings`.
+pub fn recover_map(
+    shardings: BTreeSet<Sharding>,
+    members: &[MemberInventory],
+    ledger: &mut Ledger,
+    balancer: &mut Balancer,
+) -> Option<ShardMap> {
+    let mut holders = HashMap::<_, Vec<_>>::default();
+    for member in members {
+        for chain in (member.chains.iter()).filter(|chain| chain.position.level_count > 0) {
+            holders.entry(&chain.id).or_default().push(Holder {
+                member: member.index,
+                position: chain.position,
+                is_owner: chain.is_owner,
+            });
+        }
+    }
+    let (sharding, shards) = (shardings.into_iter())
+        .map(|sharding| {
+            let shards = list_candidates(&sharding, ledger, &holders);
+            (sharding, shards)
+        })
+        .filter(|(_, shards)| shards.iter().any(|shard| !shard.holders.is_empty()))
+        .max_by_key(|(sharding, shards)| {
+            let get_level_count = |shard: &Candidates| shard.greatest_position.level_count;
+            let volumes = (shards.iter())
+                .map(|shard| u128::from(shard.get_size()) * u128::from(get_level_count(shard)));
+            let least_count = shards.iter().map(get_level_count).min();
+            (
+                least_count,
+                volumes.sum::<u128>(),
+                *sharding == ledger.sharding,
+            )
+        })?;
+    if sharding != ledger.sharding {
+        ledger.partial_level = Default::default();
+        ledger.previous_sharding = None;
+        ledger.sharding = sharding;
+    }
+    // If most members are new, the search widens to them as to any others, with a new key.
+    let sharding = &mut ledger.sharding;
+    if 2 * sharding.member_count <= members.len() {
+        sharding.width = sharding.width.min(sharding.member_count);
+    }
+    Some(assign_owners(&shards, sharding.width, balancer))
+}
+
+/// A shard stays with its owner, or goes to the best holder with the least load. The shards without a
+/// holder go to the members that are furthest below their share.
+fn assign_owners(shards: &[Candidates], width: usize, balancer: &mut Balancer) -> ShardMap {
+    let positions = shards.iter().map(|shard| shard.greatest_position);
+    let least_position = positions.min().unwrap_or_default();
+    let weights = compute_weights(&balancer.capacities);
+    let (mut sizes, mut owners) = (vec![0; weights.len()], BTreeSet::new());
+    let mut shards = Vec::from_iter(shards);
+    shards.sort_by_key(|shard| {
+        let has_owner = (shard.iterate_best_holders(least_position)).any(|holder| holder.is_owner);
+        let holder_count = shard.iterate_best_holders(least_position).count();
+        (!has_owner, holder_count, Reverse(shard.get_size()))
+    });
+    let (mut assignments, mut lost_shards) = (Vec::new(), Vec::new());
+    for shard in shards {
+        let best_holder = (shard.iterate_best_holders(least_position)).min_by_key(|holder| {
+            let member = holder.member as usize;
+            let exceeds_width = owners.len() >= width.max(1) && !owners.contains(&member);
+            (
+                !holder.is_owner,
+                exceeds_width,
+                sizes[member] / weights[member],
+            )
+        });
+        let Some(holder) = best_holder else {
+            lost_shards.push(shard);
+            continue;
+        };
+        owners.insert(holder.member as usize);
+        sizes[holder.member as usize] += shard.get_size();
+        assignments.push(Assignment {
+            range: shard.id.range.clone(),
+            owner: holder.member,
+            position: holder.position,
+        });
+    }
+    balancer.select_members(width, owners);
+    let total_weight = balancer.weights.iter().sum();
+    let used_members = (0..weights.len()).filter(|&member| balancer.weights[member] > 0);
+    let mut deficits = BinaryHeap::from_iter(used_members.map(|member| {
+        let share = scale(HASH_LIMIT, balancer.weights[member], total_weight);
+        (share as i64 - sizes[member] as i64, member as u32)
+    }));
+    for shard in lost_shards {
+        let (deficit, owner) = &mut *deficits.peek_mut().expect("a member is in use");
+        *deficit -= shard.get_size() as i64;
+        assignments.push(Assignment {
+            range: shard.id.range.clone(),
+            owner: *owner,
+            position: Position::default(),
+        });
+    }
+    ShardMap::new(assignments)
+}

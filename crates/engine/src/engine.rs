@@ -238,7 +238,7 @@ impl Participant for Engine {
         let audited_count = u128::from(self.compiled.audited_count.load(Relaxed));
         let percentage = (100 * audited_count / progress.owned_state_count.max(1)).min(100);
         Progress {
-            audited_percentage: progress.audited_percentage.map(|_| percentage as u8),
+            phase_percentage: progress.audited_percentage.map(|_| percentage as u8),
             state_count: progress.state_count.saturating_add(round_state_count),
             is_handed_over: false,
             memory_bytes: measure_anonymous_bytes(),

@@ -116,8 +116,8 @@ pub struct Progress {
     pub expanded_entry_count: u64,
     /// An estimate of the work that remains, unless the levels show no end yet.
     pub remaining_entry_count: Option<u64>,
-    /// In the audit of a flat search, the percentage of this member's states that it has covered.
-    pub audited_percentage: Option<u8>,
+    /// How much of a rebuild or of a counterexample is done, or of this member's part of a flat audit.
+    pub phase_percentage: Option<u8>,
     /// States owned by this member.
     pub owned_state_count: u128,
     /// Resident memory of this process.

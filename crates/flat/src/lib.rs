@@ -39,7 +39,7 @@ pub use rows::Rows;
 pub use sample::StateSample;
 pub use summary::CodecSummary;
 pub use table::{KeyTable, TableScratch};
-pub use terms::TermTables;
+pub use terms::{TermCache, TermTables};
 
 /// Returns the mask of the lowest `width` bits, for a `width` in `0..=64`.
 #[inline(always)]

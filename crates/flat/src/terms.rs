@@ -11,13 +11,18 @@ const MAX_TABLE_COUNT: usize = 6;
 /// A table of a piece takes up to 64 KiB, so further words allow no more tables.
 const MAX_COUNTED_WORDS: usize = 128;
 
-/// The term of a state is the product of one tabulated factor per dictionary, and per piece of the
-/// other columns. That needs a checksum in which each bit has its own factor: one without symmetry.
+/// A thread caches the terms of at most about this many dictionary entries.
+const MAX_CACHED_COUNT: usize = 1 << 15;
+
+/// The term of a state is the product of one cached factor per dictionary, and one tabulated factor per
+/// piece of the other columns. That needs a checksum in which each bit has its own factor: one without symmetry.
 pub struct TermTables {
     tables: Vec<TermTable>,
-    /// Per column, a bound on the values that the tables cover.
-    max_values: Vec<u64>,
 }
+
+/// Per dictionary of one codec, a direct-mapped cache of ids with their terms.
+#[derive(Default)]
+pub struct TermCache(Vec<Vec<(u64, u128)>>);
 
 struct TermTable {
     column: usize,
@@ -35,7 +40,7 @@ impl TermTable {
 }
 
 impl TermTables {
-    /// Tabulates the current entries of the dictionaries. Returns `None` if tables would not pay.
+    /// Tabulates the columns without a dictionary. Returns `None` if tables would not pay.
     pub fn new(codec: &Codec, mut compute_term: impl FnMut(&[u64]) -> u128) -> Option<Self> {
         let widths: Vec<_> = codec.estimate_column_widths().collect();
         let counts = codec
@@ -51,22 +56,10 @@ impl TermTables {
         {
             return None;
         }
-        let (mut tables, mut max_values) = (Vec::new(), Vec::new());
+        let mut tables = Vec::new();
         for (column, (part, width)) in codec.parts.iter().zip(widths).enumerate() {
             let mut state = vec![0; codec.get_word_count()];
-            if let Some(dictionary) = &part.dictionary {
-                let max_id = dictionary.get_entry_count() as u64;
-                let terms = (0..=max_id).map(|id| {
-                    dictionary.resolve_ids([id].into_iter(), &mut state, codec.get_word_count());
-                    compute_term(&state)
-                });
-                tables.push(TermTable {
-                    column,
-                    shift: 0,
-                    mask: u64::MAX,
-                    terms: terms.collect(),
-                });
-                max_values.push(max_id);
+            if part.dictionary.is_some() {
                 continue;
             }
             for shift in (0..width).step_by(PIECE_WIDTH as usize) {
@@ -90,25 +83,57 @@ impl TermTables {
                     terms,
                 });
             }
-            max_values.push(create_mask(width));
         }
-        Some(Self { tables, max_values })
+        Some(Self { tables })
     }
 
-    /// Returns the checksum of the states of `keys`, or `None` if the tables do not cover a key.
-    pub fn compute_checksum(&self, keys: Rows<&[u64]>) -> Option<u128> {
-        let is_covered =
-            |(column, max): (usize, &u64)| keys.iterate_column(column).all(|value| value <= *max);
-        if !self.max_values.iter().enumerate().all(is_covered) {
-            return None;
+    /// Returns the checksum of the states of `keys`. All calls with `cache` must have the same `codec`.
+    pub fn compute_checksum(
+        &self,
+        (codec, cache): (&Codec, &mut TermCache),
+        keys: Rows<&[u64]>,
+        mut compute_term: impl FnMut(&[u64]) -> u128,
+    ) -> u128 {
+        // Column by column, consecutive multiplications are independent.
+        let mut terms = Vec::new();
+        for table in &self.tables {
+            multiply_terms(&mut terms, table.iterate_factors(keys));
         }
-        // Table by table, consecutive multiplications are independent.
-        let mut terms = Vec::from_iter(self.tables[0].iterate_factors(keys));
-        for table in &self.tables[1..] {
-            for (term, factor) in terms.iter_mut().zip(table.iterate_factors(keys)) {
-                *term = multiply_checksums(*term, factor);
+        let parts = codec.parts.iter().enumerate();
+        let dictionaries =
+            parts.filter_map(|(column, part)| Some((column, part.dictionary.as_ref()?)));
+        cache.0.resize(dictionaries.clone().count(), Vec::new());
+        let max_length = (MAX_CACHED_COUNT / cache.0.len().max(1)).next_power_of_two();
+        for ((column, dictionary), slots) in dictionaries.zip(&mut cache.0) {
+            let length = (dictionary.get_entry_count() + 1)
+                .next_power_of_two()
+                .min(max_length);
+            if slots.len() < length {
+                *slots = vec![(u64::MAX, 0); length];
             }
+            let (mask, mut state) = (slots.len() - 1, Vec::new());
+            let factors = keys.iterate_column(column).map(|id| {
+                let slot = &mut slots[id as usize & mask];
+                if slot.0 != id {
+                    state.clear();
+                    state.resize(codec.get_word_count(), 0);
+                    dictionary.resolve_ids([id].into_iter(), &mut state, codec.get_word_count());
+                    *slot = (id, compute_term(&state));
+                }
+                slot.1
+            });
+            multiply_terms(&mut terms, factors);
         }
-        Some(terms.into_iter().fold(0, add_checksums))
+        terms.into_iter().fold(0, add_checksums)
+    }
+}
+
+/// Multiplies each of `terms` by its factor. Empty `terms` become the factors.
+fn multiply_terms(terms: &mut Vec<u128>, factors: impl Iterator<Item = u128>) {
+    if terms.is_empty() {
+        return terms.extend(factors);
+    }
+    for (term, factor) in terms.iter_mut().zip(factors) {
+        *term = multiply_checksums(*term, factor);
     }
 }

@@ -274,8 +274,9 @@ fn threads_agree_on_keys_whose_hashes_and_checksums_are_those_of_the_states() {
         assert_eq!(
             TermTables::new(&codec, |state| checksum.compute_term(state))
                 .unwrap()
-                .compute_checksum(keys),
-            Some(expected_checksum)
+                .compute_checksum((&codec, &mut Default::default()), keys, |state| checksum
+                    .compute_term(state)),
+            expected_checksum
         );
     }
 }

@@ -14,13 +14,13 @@ use crate::{CountChecksum, Counterexample, EngineError, SearchOrder, Summary, Vi
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Conclusion {
     audit: AuditReport,
-    /// The counterexample so far, from the violation backwards.
-    trace: Option<(ViolationKind, Vec<Vec<u64>>)>,
 }
 
 /// What follows a round of the conclusion.
 pub enum Continuation {
     Step(RoundStep),
+    /// The trace needs a predecessor of this state in this level.
+    NeedsPredecessor(u32, Vec<u64>),
     /// There is a violation, but only a search in level order can give its schedule.
     NeedsLevels,
     Finished(Option<Counterexample>),
@@ -34,9 +34,9 @@ impl Conclusion {
         compiled: &CompiledProblem,
     ) -> Result<Continuation, EngineError> {
         ledger.check_audit(audit.stored)?;
-        *self = Self { audit, trace: None };
-        if let Some(violation) = ledger.violation.clone() {
-            return self.start_trace(ledger.get_level_count() - 1, violation, ledger, compiled);
+        *self = Self { audit };
+        if let Some(violation) = ledger.violation.as_ref() {
+            return continue_trace(violation, ledger, compiled);
         }
         if !compiled.problem.check_liveness || ledger.levels.is_empty() {
             return Ok(Continuation::Finished(None));
@@ -44,51 +44,6 @@ impl Conclusion {
         let has_orbits = compiled.canonicalizer.is_some() && ledger.strategy.plan.is_none();
         let check = Check::new(self.audit.stored.count, has_orbits);
         continue_liveness(check.into(), &ledger.liveness, compiled)
-    }
-
-    fn start_trace(
-        &mut self,
-        level: u32,
-        violation: Candidate,
-        ledger: &Ledger,
-        compiled: &CompiledProblem,
-    ) -> Result<Continuation, EngineError> {
-        if compiled.problem.is_overflow(violation.kind) {
-            return Ok(Continuation::Finished(Some(Counterexample {
-                kind: violation.kind,
-                start_state: 0,
-                rules: Vec::new(),
-                states: vec![violation.state],
-            })));
-        }
-        if ledger.strategy.order == SearchOrder::Closure {
-            return Ok(Continuation::NeedsLevels);
-        }
-        self.trace = Some((violation.kind, Vec::new()));
-        self.extend_trace(level, Some(violation.state), compiled)
-    }
-
-    /// Adds `state`, which is at `level`, to the trace.
-    pub fn extend_trace(
-        &mut self,
-        level: u32,
-        state: Option<Vec<u64>>,
-        compiled: &CompiledProblem,
-    ) -> Result<Continuation, EngineError> {
-        let (Some(target), Some((kind, path))) = (state, &mut self.trace) else {
-            let message = format!("no predecessor at level {level}");
-            return Err(EngineError::Internal(message));
-        };
-        path.push(target.clone());
-        if let Some(level) = level.checked_sub(1) {
-            return Ok(Continuation::Step(RoundStep::FindPredecessor {
-                level,
-                target,
-            }));
-        }
-        path.reverse();
-        let counterexample = build_counterexample(compiled, path, *kind)?;
-        Ok(Continuation::Finished(Some(counterexample)))
     }
 
     /// Returns what the space counted only in the last audit.
@@ -114,15 +69,16 @@ impl Conclusion {
         let last_level = ledger.get_level_count().checked_sub(1);
         let state_count = ledger.convert_weight(ledger.state_weight);
         let (rule_counts, covers_hit) = compiled.convert_statistics(ledger);
+        let concrete: CountChecksum = [self.audit.concrete, ledger.concrete].into_iter().sum();
         let is_safe = counterexample.is_none() && !ledger.levels.is_empty();
         Ok(Summary {
             counterexample,
             level_counts: has_levels.then(|| level_counts.collect()),
             states: CountChecksum {
                 count: state_count,
-                ..self.audit.concrete
+                ..concrete
             },
-            concrete_state_count: self.audit.concrete.count,
+            concrete_state_count: concrete.count,
             rule_counts,
             covers_hit,
             remarks: ledger.statistics.remarks.iter().cloned().collect(),
@@ -153,6 +109,36 @@ impl Conclusion {
         }
         counts
     }
+}
+
+/// Extends the ledger's trace of `violation`, unless it has reached a start state.
+pub fn continue_trace(
+    violation: &Candidate,
+    ledger: &Ledger,
+    compiled: &CompiledProblem,
+) -> Result<Continuation, EngineError> {
+    if compiled.problem.is_overflow(violation.kind) {
+        return Ok(Continuation::Finished(Some(Counterexample {
+            kind: violation.kind,
+            start_state: 0,
+            rules: Vec::new(),
+            states: vec![violation.state.clone()],
+        })));
+    }
+    if ledger.strategy.order == SearchOrder::Closure {
+        return Ok(Continuation::NeedsLevels);
+    }
+    let states = &ledger.trace.states;
+    if let Some(level) = ledger
+        .get_level_count()
+        .checked_sub(states.len() as u32 + 2)
+    {
+        let target = states.last().unwrap_or(&violation.state);
+        return Ok(Continuation::NeedsPredecessor(level, target.clone()));
+    }
+    let path = Vec::from_iter(states.iter().rev().chain([&violation.state]).cloned());
+    let counterexample = build_counterexample(compiled, &path, violation.kind)?;
+    Ok(Continuation::Finished(Some(counterexample)))
 }
 
 /// Runs the operation of `check`, unless `progress` has decided every property.

@@ -7,12 +7,14 @@ use fleetcheck_model::{Description, Expander};
 use serde::{Deserialize, Serialize};
 
 use super::weight::Weight;
-use crate::ViolationKind;
+use crate::{CountChecksum, ViolationKind};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
     /// The orbits among the expanded states, times the space's weight divisor.
     pub state_weight: Weight,
+    /// The concrete states with their digest, unless the space counts them in the audit.
+    pub concrete: CountChecksum,
     /// The most successors of one state, if entries have origins.
     pub max_successor_count: u64,
     pub statistics: Statistics,
@@ -62,6 +64,7 @@ impl Findings {
     /// a memoized evaluation reports them only once, and the round may be lost.
     pub fn drain_from(&mut self, other: &mut Self) {
         self.state_weight += std::mem::take(&mut other.state_weight);
+        self.concrete += std::mem::take(&mut other.concrete);
         let successor_count = std::mem::take(&mut other.max_successor_count);
         self.max_successor_count = self.max_successor_count.max(successor_count);
         self.statistics.merge(&other.statistics);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use fleetcheck_flat::CodecSummary;
+use fleetcheck_liveness::LeastState;
 use serde::{Deserialize, Serialize};
 
 use super::findings::{Candidate, Findings, Statistics};
@@ -27,6 +28,30 @@ pub struct PartialLevel {
     pub level: Level,
     pub expanded: CountChecksum,
     pub findings: Findings,
+}
+
+/// The path from the violation back towards a start state.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Trace {
+    /// The predecessors of the violation, from the last level downwards.
+    pub states: Vec<Vec<u64>>,
+    /// The end of the last piece of the level below them, and the least predecessor before it.
+    pub fraction: u32,
+    pub least: LeastState,
+}
+
+impl Trace {
+    /// Adds the `least` predecessor in the piece of `level` that ends at the fraction `to`.
+    pub fn add_piece(&mut self, level: u32, to: u32, least: LeastState) -> Result<(), EngineError> {
+        self.least.merge(least);
+        self.fraction = to % WHOLE;
+        if to == WHOLE {
+            let state = std::mem::take(&mut self.least).into_state();
+            ensure!(state.is_some(), "no predecessor at level {level}");
+            self.states.extend(state);
+        }
+        Ok(())
+    }
 }
 
 impl PartialLevel {
@@ -64,6 +89,8 @@ pub struct Ledger {
     /// No level follows `levels`.
     pub is_explored: bool,
     pub total: CountChecksum,
+    /// See [`Findings::concrete`].
+    pub concrete: CountChecksum,
     pub entry_count: u64,
     pub state_weight: Weight,
     /// The weight of one orbit, and of one firing in it; 0 before the first level.
@@ -71,6 +98,7 @@ pub struct Ledger {
     pub statistics: Statistics,
     /// The least violation of the last level. No level follows one that has a violation.
     pub violation: Option<Candidate>,
+    pub trace: Trace,
     /// The liveness properties that have been decided, which no recovery repeats.
     pub liveness: fleetcheck_liveness::Progress,
     pub sharding: Sharding,
@@ -119,6 +147,11 @@ impl Ledger {
                 Position::new(level_count + 1, fraction, boundaries)
             }
         }
+    }
+
+    /// Forgets the progress within a level, because the shards get other boundaries.
+    pub fn discard_fractions(&mut self) {
+        (self.partial_level, self.trace.fraction) = Default::default();
     }
 
     pub fn has_violation(&self) -> bool {
@@ -247,6 +280,7 @@ impl Ledger {
             }
             self.weight_divisor = report.weight_divisor;
             self.codec = report.codec;
+            self.concrete += findings.concrete;
             self.statistics.merge(&findings.statistics);
             self.violation = findings.fallback.select_value(findings.violation);
             self.is_explored |= self.violation.is_some();

@@ -16,6 +16,8 @@ use crate::{CountChecksum, Hook, Problem, Tuning};
 /// A piece on several members lasts this long, and at least this many barriers.
 const PIECE_MICROS: u64 = 1_000_000;
 const BARRIERS_PER_PIECE: u64 = 100;
+/// Entries differ in cost, so each thread needs many of them to finish with the others.
+const MIN_ENTRIES_PER_THREAD: u64 = 256;
 /// A search without other members loses progress only with its process.
 const LONE_PIECE_MICROS: u64 = 10_000_000;
 /// After a shorter level, the next one checks the traffic, and is undone if its epoch ends first.
@@ -65,13 +67,18 @@ impl PieceSchedule {
         };
     }
 
-    pub fn record_piece(&mut self, report: &LevelReport, sent_count: u64) {
+    /// Records that the piece `fractions` of the level has taken `micros`.
+    pub fn record_rate(&mut self, fractions: Range<u32>, micros: u64) {
+        let rows = select_rows(self.entry_count, fractions);
+        if !rows.is_empty() {
+            self.micros_per_entry = Some(micros as f64 / (rows.end - rows.start) as f64);
+        }
+    }
+
+    pub fn record_piece(&mut self, step: LevelStep, report: &LevelReport, sent_count: u64) {
         let (level, expanded) = report.levels[0];
         (self.entry_count, self.has_slices) = (level.entry_count, report.has_slices);
-        if report.listed_entry_count > 0 {
-            self.micros_per_entry =
-                Some(report.expansion_micros as f64 / report.listed_entry_count as f64);
-        }
+        self.record_rate(step.from..step.to, report.expansion_micros);
         self.expanded.iter_mut().for_each(|sum| *sum += expanded);
         self.load = self.load.append_piece(report.load);
         self.sent_count = sent_count + self.sent_count * u64::from(self.piece_count > 0);
@@ -101,14 +108,23 @@ pub fn select_piece_end(
         let seed = (search.wire.generation, level, fractions.start);
         let seed = postcard::to_stdvec(&seed).expect("integers are serializable");
         fastrand::Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed)).u32(1..4)
-    } else if problem.tuning.ignore_speeds || pieces.has_slices || ledger.strategy.plan.is_some() {
+    } else if problem.tuning.ignore_speeds || pieces.has_slices {
         1
     } else {
         let mean_micros = ledger.elapsed_micros as f64 / ledger.entry_count.max(1) as f64;
         let rows = select_rows(pieces.entry_count, fractions.clone());
         let micros =
             (rows.end - rows.start) as f64 * pieces.micros_per_entry.unwrap_or(mean_micros);
-        (micros / compute_piece_micros(search.balancer.capacities.len()) as f64).round() as u32
+        let capacities = &search.balancer.capacities;
+        let thread_count = capacities
+            .iter()
+            .map(|it| it.thread_count)
+            .max()
+            .unwrap_or(1);
+        let min_length =
+            MIN_ENTRIES_PER_THREAD * u64::from(thread_count) * search.balancer.used_count;
+        let count = (micros / compute_piece_micros(capacities.len()) as f64).round() as u64;
+        count.min((rows.end - rows.start) / min_length) as u32
     };
     fractions.start + (fractions.end - fractions.start).div_ceil(piece_count.max(1))
 }

@@ -1,12 +1,18 @@
 //! What a search that has not ended has established.
 
+use std::cmp::Ordering;
+
 use super::Search;
 use super::cost::describe_execution;
 use super::forecast::estimate_remaining_entries;
-use super::position::select_rows;
+use super::ledger::Ledger;
+use super::position::{WHOLE, select_rows};
 use super::step::RoundStep;
 use crate::space::CompiledProblem;
 use crate::{Coverage, Progress, SearchOrder};
+
+/// The cost of a percentage must not grow with the depth of the search.
+const MAX_SAMPLED_LEVEL_COUNT: usize = 64;
 
 /// Whether every state has been expanded and audited, and none violates a safety property.
 fn is_safety_complete(search: &Search) -> bool {
@@ -30,6 +36,37 @@ fn has_counterexample(search: &Search) -> bool {
     search.planning.has_seen_violation || is_concluding || search.ledger.has_violation()
 }
 
+/// Returns the percentage of the ledger's entries that precede the `fraction` of `level`.
+fn compute_entry_percentage(ledger: &Ledger, level: u32, fraction: u32) -> u8 {
+    let (level, level_count) = (level as usize, ledger.levels.len());
+    let (mut earlier_count, mut total_count) = (0, 1);
+    for index in (0..level_count).step_by(level_count / MAX_SAMPLED_LEVEL_COUNT + 1) {
+        let entry_count = ledger.levels.estimate_entry_count(index);
+        total_count += entry_count;
+        earlier_count += match index.cmp(&level) {
+            Ordering::Less => entry_count,
+            Ordering::Equal => select_rows(entry_count, 0..fraction).end,
+            Ordering::Greater => 0,
+        };
+    }
+    (100 * earlier_count / total_count) as u8
+}
+
+fn compute_phase_percentage(search: &Search) -> Option<u8> {
+    let ledger = &search.ledger;
+    match &search.step {
+        // Each member fills in its own.
+        RoundStep::Audit => ledger.strategy.plan.is_none().then_some(0),
+        RoundStep::FindPredecessor { level, fractions, .. } => {
+            let percentage = compute_entry_percentage(ledger, *level, WHOLE - fractions.start);
+            let last_percentage = compute_entry_percentage(ledger, ledger.get_level_count() - 1, 0);
+            Some(100 - (100 * u32::from(percentage) / u32::from(last_percentage).max(1)) as u8)
+        }
+        step => (step.get_piece().filter(|step| step.is_replay))
+            .map(|step| compute_entry_percentage(ledger, step.level, step.from)),
+    }
+}
+
 /// Returns the figures of the whole search. Those of one member are left at 0.
 pub fn describe_progress(search: &Search, compiled: &CompiledProblem) -> Progress {
     let (ledger, is_safety_complete) = (&search.ledger, is_safety_complete(search));
@@ -51,9 +88,7 @@ pub fn describe_progress(search: &Search, compiled: &CompiledProblem) -> Progres
         is_replaying: matches!(search.step, RoundStep::Inventory | RoundStep::Seed)
             || search.step.get_piece().is_some_and(|step| step.is_replay),
         is_safety_complete,
-        audited_percentage: (matches!(search.step, RoundStep::Audit)
-            && ledger.strategy.plan.is_none())
-        .then_some(0),
+        phase_percentage: compute_phase_percentage(search),
         has_counterexample: has_counterexample(search),
         has_symmetry: compiled.problem.symmetry.is_some(),
         execution: Some(describe_execution(search, compiled).into()),

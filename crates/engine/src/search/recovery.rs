@@ -97,7 +97,7 @@ pub fn recover_map(
             )
         })?;
     if sharding != ledger.sharding {
-        ledger.partial_level = Default::default();
+        ledger.discard_fractions();
         ledger.previous_sharding = None;
         ledger.sharding = sharding;
     }

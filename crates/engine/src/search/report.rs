@@ -160,6 +160,7 @@ impl InventoryReport {
                 ledger.levels.len(),
                 ledger.is_explored,
                 ledger.partial_level.fraction,
+                (ledger.trace.states.len(), ledger.trace.fraction),
                 ledger.liveness.decided_count,
                 ledger.elapsed_micros,
             );
@@ -195,7 +196,7 @@ impl Merge for ShardMeasurements {
 pub struct AuditReport {
     /// Comparable with the levels of the ledger.
     pub stored: CountChecksum,
-    /// The concrete states with their digest, which is the same in every space.
+    /// The concrete states with their digest, unless the pieces have counted them.
     pub concrete: CountChecksum,
     /// If the space counts only in the audit, these replace the weight and firings of the levels.
     pub findings: Option<Findings>,

@@ -1,5 +1,7 @@
 //! The kinds of rounds.
 
+use std::ops::Range;
+
 use fleetcheck_liveness::Check;
 use serde::{Deserialize, Serialize};
 
@@ -49,9 +51,10 @@ pub enum RoundStep {
     Audit,
     /// Run the operation of the check.
     Liveness(Box<Check>),
-    /// Find the least state of `level` that has `target` as a successor.
+    /// Find the least state in the piece `fractions` of `level` that has `target` as a successor.
     FindPredecessor {
         level: u32,
+        fractions: Range<u32>,
         target: Vec<u64>,
     },
     Finished(Box<Summary>),

@@ -100,18 +100,15 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     ) -> RoundResult;
 
     /// Adds the weight of the expanded `entries`, whose count and checksum is `count_checksum`, to `findings`, and any
-    /// statistics that neither their expansion nor the audit adds.
+    /// digest and statistics that neither their expansion nor the audit adds.
     fn count_entries(
         &self,
-        _context: &mut Self::Context,
-        _entries: &[u64],
+        context: &mut Self::Context,
+        entries: &[u64],
         count_checksum: CountChecksum,
-        _visit: Visit,
+        visit: Visit,
         findings: &mut Findings,
-    ) -> RoundResult {
-        findings.state_weight += count_checksum.count;
-        Ok(())
-    }
+    ) -> RoundResult;
 
     /// Returns one state of `entry` for the oracle. A space that does not expand with the model's
     /// native code first compares itself with that on the state.
@@ -202,12 +199,11 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
         table: &mut Self::Table,
         entries: &[u64],
     ) -> RoundResult;
-    /// Scans `table`, which has no open level. Unless it `needs_digest`, it may omit the concrete states.
+    /// Scans `table`, which has no open level.
     fn audit_table(
         &self,
         context: &mut Self::Context,
         table: &Self::Table,
-        needs_digest: bool,
     ) -> RoundResult<AuditReport>;
 
     /// Returns the weight and statistics of the tables that were audited since the last call, if

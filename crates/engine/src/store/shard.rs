@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_model::memory_shares;
 
@@ -14,7 +13,7 @@ use super::memory::{MemoryAccount, MemoryBudget, Pressure, Workspace, describe_s
 use super::partitions::{Partitions, read_table, write_table};
 use super::record_file::RecordFile;
 use crate::Hook;
-use crate::error::{RoundResult, ensure};
+use crate::error::RoundResult;
 use crate::search::levels::Level;
 use crate::search::merge::Merge;
 use crate::search::position::{Position, WHOLE, select_rows};
@@ -49,7 +48,6 @@ pub struct Shard<S: StateSpace> {
     spill_file: Option<RecordFile>,
     is_spill_current: bool,
     archive: Option<Archive>,
-    last_audit: Option<AuditReport>,
     memory: MemoryAccount,
 }
 
@@ -73,7 +71,6 @@ impl<S: StateSpace> Shard<S> {
             spill_file,
             is_spill_current: false,
             archive,
-            last_audit: None,
             memory: MemoryAccount::new(budget),
         }
     }
@@ -200,51 +197,23 @@ impl<S: StateSpace> Shard<S> {
         Ok(table)
     }
 
-    /// Scans the states. Every audit repeats the scan for the ledger, but it reuses the digest of an
-    /// earlier one that found the same states, which can take a hundred times as long.
-    pub fn audit_states(&mut self, context: &mut S::Context) -> RoundResult<AuditReport> {
-        let previous =
-            (self.last_audit.clone()).filter(|audit| audit.stored == self.history.get_total());
-        let mut audit = self.scan_tables(context, previous.is_none())?;
-        // A stopped canonicalizer or expander gives a wrong digest.
-        self.space.get_compiled().check_abort()?;
-        if let Some(previous) = previous {
-            ensure!(
-                audit.stored == previous.stored,
-                "ledger imbalance: a shard held {:?} in the last audit, but holds {:?}",
-                previous.stored,
-                audit.stored
-            );
-            audit.concrete = previous.concrete;
-            let audited_count = &self.space.get_compiled().audited_count;
-            audited_count.fetch_add(self.history.get_entry_count(), Relaxed);
-        }
-        Ok(self.last_audit.insert(audit).clone())
-    }
-
     /// Scans the visited set, and rebuilt ones for the states of the archive.
-    fn scan_tables(
-        &mut self,
-        context: &mut S::Context,
-        needs_digest: bool,
-    ) -> RoundResult<AuditReport> {
+    pub fn audit_states(&mut self, context: &mut S::Context) -> RoundResult<AuditReport> {
         self.bound_table(context, 0)?;
         if let Some(partitions) = &self.partitions {
             let mut audit = AuditReport::default();
             partitions.visit_tables(&*self.space, context, |context, table| {
-                audit.merge(self.space.audit_table(context, table, needs_digest)?);
+                audit.merge(self.space.audit_table(context, table)?);
                 Ok(())
             })?;
             return Ok(audit);
         }
         let table = self.take_table(context)?;
-        let mut audit = self
-            .space
-            .audit_table(context, self.table.insert(table), needs_digest)?;
+        let mut audit = self.space.audit_table(context, self.table.insert(table))?;
         for chunks in (self.archive.as_ref()).map_or_else(Vec::new, Archive::list_chunk_ranges) {
             self.discard_table();
             let table = self.build_table(context, chunks)?;
-            audit.merge(self.space.audit_table(context, &table, needs_digest)?);
+            audit.merge(self.space.audit_table(context, &table)?);
         }
         Ok(audit)
     }

@@ -223,16 +223,7 @@ pub fn explore_piece<S: StateSpace>(
         inserted.entry_count +=
             history.count_entries_below(level + 1)? - history.count_entries_below(level)?;
     }
-    let mut lists = round.run_tasks(
-        &Vec::from_iter(shards.owned.iter().enumerate()),
-        |state, (index, shard)| {
-            let chunks =
-                (shard.states.lock()).list_piece(&mut state.context, level, step.from..step.to)?;
-            Ok(vec![(*index, chunks)])
-        },
-    )?;
-    lists.sort_unstable_by_key(|list| list.0);
-    let chunks = Vec::from_iter(lists.into_iter().flat_map(|list| list.1));
+    let chunks = round.list_piece(level, step.from..step.to)?;
     let listed_entry_count = chunks.iter().map(|chunk| chunk.range.len() as u64).sum();
 
     let (frontiers, start) = (

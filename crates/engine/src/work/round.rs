@@ -1,5 +1,6 @@
 //! Spreads a round's tasks over a member's threads.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
@@ -83,6 +84,24 @@ impl<S: StateSpace> Round<'_, S> {
         }
     }
 
+    /// Returns the chunks of the piece `fractions` of `level`, in the order of the shards.
+    pub fn list_piece(
+        &mut self,
+        level: u32,
+        fractions: Range<u32>,
+    ) -> RoundResult<Vec<ChunkSlice>> {
+        let shards = Vec::from_iter(self.destinations.shards.owned.iter().enumerate());
+        let mut lists = self.run_tasks(&shards, |state, &(index, shard)| {
+            let mut states = shard.states.lock();
+            Ok(vec![(
+                index,
+                states.list_piece(&mut state.context, level, fractions.clone())?,
+            )])
+        })?;
+        lists.sort_unstable_by_key(|list| list.0);
+        Ok(lists.into_iter().flat_map(|list| list.1).collect())
+    }
+
     /// Cuts `chunks` so that every thread gets several.
     pub fn split_chunks(&self, chunks: Vec<ChunkSlice>) -> Vec<ChunkSlice> {
         let entry_count: usize = chunks.iter().map(|chunk| chunk.range.len()).sum();
@@ -132,10 +151,16 @@ impl<S: StateSpace> Round<'_, S> {
         Ok(contents)
     }
 
-    /// Returns the least state of `level` from which a rule leads to `target`.
-    pub fn find_predecessor(&mut self, level: u32, target: &[u64]) -> RoundResult<LeastState> {
+    /// Returns the least state in the piece `fractions` of `level` from which a rule leads to `target`.
+    pub fn find_predecessor(
+        &mut self,
+        level: u32,
+        fractions: Range<u32>,
+        target: &[u64],
+    ) -> RoundResult<LeastState> {
         let space = self.destinations.space;
-        let slices = self.split_chunks(self.destinations.shards.list_chunks(level)?);
+        let chunks = self.list_piece(level, fractions)?;
+        let slices = self.split_chunks(chunks);
         let least = Mutex::new(LeastState::default());
         self.run_tasks(
             &slices,

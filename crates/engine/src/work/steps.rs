@@ -111,9 +111,11 @@ pub fn run_step<S: StateSpace>(
             round,
             input.search.ledger.violation.is_some(),
         )?),
-        RoundStep::FindPredecessor { level, target } => {
-            StepResult::Predecessor(round.find_predecessor(*level, target)?)
-        }
+        RoundStep::FindPredecessor {
+            level,
+            fractions,
+            target,
+        } => StepResult::Predecessor(round.find_predecessor(*level, fractions.clone(), target)?),
         RoundStep::Inventory
         | RoundStep::Plan { .. }
         | RoundStep::Liveness(_)

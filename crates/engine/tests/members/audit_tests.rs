@@ -85,7 +85,7 @@ fn explore_counters() -> (Cluster, Summary, Arc<OrbitCalls>) {
 fn a_loss_repeats_the_digest_of_only_the_lost_states() {
     let (mut cluster, expected, calls) = explore_counters();
     let get_percentage =
-        |cluster: &Cluster| cluster.members[0].engine.get_progress().audited_percentage;
+        |cluster: &Cluster| cluster.members[0].engine.get_progress().phase_percentage;
     assert_eq!(get_percentage(&cluster), Some(0));
     cluster.compute_round().unwrap();
     assert_eq!(get_percentage(&cluster), Some(100));

@@ -263,7 +263,7 @@ pub fn format_extent(progress: &Progress) -> String {
     let execution = (progress.execution.as_ref()).map_or_else(String::new, |execution| {
         format!(" ({})", format_execution(execution))
     });
-    let percentage = (progress.audited_percentage)
+    let percentage = (progress.phase_percentage)
         .map_or_else(String::new, |percentage| format!(" ({percentage}%)"));
     format!(
         "{}{percentage}: {unit} {depth}, {states} distinct{finding}{execution}",
@@ -347,7 +347,7 @@ mod tests {
     fn an_audit_shows_its_percentage() {
         let progress = Progress {
             phase: "auditing".to_owned(),
-            audited_percentage: Some(43),
+            phase_percentage: Some(43),
             has_levels: true,
             depth: 2,
             state_count: 9,

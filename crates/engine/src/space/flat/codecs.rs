@@ -14,10 +14,6 @@ const MAX_VERSION_COUNT: usize = 24;
 const FIRST_CHOICE_WORDS: f64 = (1 << 19) as f64;
 /// The next is made when they have grown by this factor.
 const CHOICE_GROWTH_FACTOR: f64 = 4.0;
-/// One thread tabulates the checksum terms of at most this many dictionary entries, or this many per key
-/// of one shard.
-const MAX_TABULATED_COUNT: usize = 1 << 18;
-const MAX_TABULATED_RATIO: usize = 4;
 
 /// Every version stays, because histories and spilled tables refer to it by its index.
 pub struct Codecs {
@@ -88,19 +84,10 @@ impl Codecs {
         self.get_codec(self.get_current_index())
     }
 
-    pub fn get_term_tables(
-        &self,
-        index: usize,
-        key_count: usize,
-        compute_term: impl FnMut(&[u64]) -> u128,
-    ) -> Option<&TermTables> {
-        let Version { codec, term_tables } = self.get_version(index);
-        let entry_count: usize = codec.list_dictionaries().map(|(_, count)| count).sum();
-        let create = || {
-            (entry_count <= MAX_TABULATED_COUNT.max(MAX_TABULATED_RATIO * key_count))
-                .then(|| TermTables::new(codec, compute_term))?
-        };
-        term_tables.get_or_init(create).as_ref()
+    /// Returns those of the current codec.
+    pub fn get_term_tables(&self, compute_term: impl FnMut(&[u64]) -> u128) -> Option<&TermTables> {
+        let Version { codec, term_tables } = self.get_version(self.get_current_index());
+        (term_tables.get_or_init(|| TermTables::new(codec, compute_term))).as_ref()
     }
 
     pub fn get_used_bytes(&self) -> usize {

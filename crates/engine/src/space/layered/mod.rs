@@ -353,7 +353,6 @@ impl StateSpace for LayeredSpace {
         &self,
         context: &mut LayeredContext,
         table: &CoreTable,
-        _: bool,
     ) -> RoundResult<AuditReport> {
         let stored = self.checksum_entries(context, table.get_entries())?;
         if self.counts_in_audit() {

@@ -133,6 +133,12 @@ impl Engine {
         self.take_chunk(self.driver.lock().round)
     }
 
+    /// Returns the name of the current round in timelines.
+    #[cfg(feature = "planted-faults")]
+    pub fn get_step_name(&self) -> &'static str {
+        self.driver.lock().search.step.get_name()
+    }
+
     /// Makes a checkpoint due in every further round, so that a test does not depend on the clock.
     #[cfg(feature = "planted-faults")]
     pub fn clear_checkpoint_interval(&self) {
@@ -156,7 +162,9 @@ impl Participant for Engine {
         committed: &[LedgerEntry],
     ) -> Result<(), EngineError> {
         self.driver.lock().begin_epoch(member as u32, committed);
-        self.batches.take_batches_before(u64::MAX);
+        if !self.compiled.problem.hooks.contains(Hook::KeepStaleBatches) {
+            self.batches.take_batches_before(u64::MAX);
+        }
         self.chunks.open_round(0);
         self.is_stealing.store(false, Relaxed);
         self.compiled.stop.set_aborted(false);
@@ -238,7 +246,7 @@ impl Participant for Engine {
         let audited_count = u128::from(self.compiled.audited_count.load(Relaxed));
         let percentage = (100 * audited_count / progress.owned_state_count.max(1)).min(100);
         Progress {
-            phase_percentage: progress.audited_percentage.map(|_| percentage as u8),
+            phase_percentage: (progress.phase_percentage).map(|it| it.max(percentage as u8)),
             state_count: progress.state_count.saturating_add(round_state_count),
             is_handed_over: false,
             memory_bytes: measure_anonymous_bytes(),

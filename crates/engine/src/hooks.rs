@@ -12,6 +12,18 @@ pub enum Hook {
     RandomPieces,
     /// Plants a fault: a level that was closed before its traffic was checked survives its epoch.
     SkipRollback,
+    /// Plants a fault: the batches of an aborted round reach the next epoch.
+    KeepStaleBatches,
+    /// Plants a fault: the insertions of an aborted round count as received in the next epoch.
+    KeepCounters,
+    /// Plants a fault: a replayed piece adds its states to the ledger.
+    CountReplays,
+    /// Plants a fault: shards commit a piece before its traffic has been checked.
+    CommitEarly,
+    /// Plants a fault: a recovery goes on at the ledger's position, whatever the shards lack.
+    SkipReplay,
+    /// Plants a fault: an epoch discards the open levels.
+    DiscardOpenLevels,
     /// Makes `run_round` leave its chunks in the queue, so that a single-threaded simulator can
     /// interleave thieves with `Engine::take_deferred_chunk`.
     DeferChunks,

@@ -57,7 +57,9 @@ fn compute_phase_percentage(search: &Search) -> Option<u8> {
     match &search.step {
         // Each member fills in its own.
         RoundStep::Audit => ledger.strategy.plan.is_none().then_some(0),
-        RoundStep::FindPredecessor { level, fractions, .. } => {
+        RoundStep::FindPredecessor {
+            level, fractions, ..
+        } => {
             let percentage = compute_entry_percentage(ledger, *level, WHOLE - fractions.start);
             let last_percentage = compute_entry_percentage(ledger, ledger.get_level_count() - 1, 0);
             Some(100 - (100 * u32::from(percentage) / u32::from(last_percentage).max(1)) as u8)

@@ -26,7 +26,7 @@ use crate::search::step::{LevelStep, RoundStep};
 use crate::space::StateSpace;
 use crate::store::memory::MemoryAccount;
 use crate::store::{OwnedShard, Storage};
-use crate::{EngineError, catch_panic};
+use crate::{EngineError, Hook, catch_panic};
 
 /// After this many recoveries from unreadable files, a member ends the run.
 const MAX_DATA_LOSS_COUNT: u32 = 8;
@@ -262,12 +262,17 @@ impl<S: StateSpace> ShardExecutor<S> {
             self.shards.clear_owned_shards();
         }
         self.numbers = LevelNumbers::default();
+        let hooks = &self.shards.space.get_compiled().problem.hooks;
+        let discards_open_levels = hooks.contains(Hook::DiscardOpenLevels);
         self.discard_traffic();
         self.open_round(None, None, |round| {
             round.visit_shards(|state, shard| {
                 let mut states = shard.states.lock();
                 let _workspace = states.reserve_workspace();
                 states.discard_uncommitted_levels(&mut state.context)?;
+                if discards_open_levels {
+                    states.discard_open_level(&mut state.context);
+                }
                 states.spill_if_over_budget(&mut state.context)
             })
         })?;
@@ -290,6 +295,9 @@ impl<S: StateSpace> ShardExecutor<S> {
 
     /// Forgets the messages that no round will check. Those that a shard has inserted stay there.
     fn discard_traffic(&self) {
+        if (self.shards.space.get_compiled().problem.hooks).contains(Hook::KeepCounters) {
+            return;
+        }
         for shard in &self.shards.owned {
             shard.inbox.lock().clear();
             shard.states.lock().take_inserted_count();

@@ -1,4 +1,4 @@
-//! What an audit keeps when its epoch ends.
+//! The digest, which the pieces compute, and the audit.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -66,8 +66,8 @@ impl Canonicalizer for CountingCanonicalizer {
     }
 }
 
-/// Returns a cluster whose next round is the audit, its expected result, and its calls.
-fn explore_counters() -> (Cluster, Summary, Arc<OrbitCalls>) {
+/// Returns a cluster that has not begun, its expected result, and its calls.
+fn create_counting_cluster() -> (Cluster, Summary, Arc<OrbitCalls>) {
     let problem = create_problem(SYMMETRIC_COUNTERS, Tuning::default());
     let (expected, calls) = (search_alone(&problem), Arc::<OrbitCalls>::default());
     let symmetry = CountingSymmetry(problem.symmetry.clone().unwrap(), Arc::clone(&calls));
@@ -75,39 +75,31 @@ fn explore_counters() -> (Cluster, Summary, Arc<OrbitCalls>) {
         symmetry: Some(Arc::new(symmetry)),
         ..problem
     };
-    let mut cluster = Cluster::new(&problem, 4);
-    cluster.run_until(|cluster| cluster.get_phase() == "auditing");
-    calls.count.store(0, Relaxed);
-    (cluster, expected, calls)
+    (Cluster::new(&problem, 4), expected, calls)
 }
 
 #[test]
-fn a_loss_repeats_the_digest_of_only_the_lost_states() {
-    let (mut cluster, expected, calls) = explore_counters();
+fn no_loss_repeats_the_digest_of_a_checked_piece() {
+    let (mut cluster, expected, calls) = create_counting_cluster();
+    cluster.run_levels(40);
+    cluster.remove_member(0);
+    cluster.run_until(|cluster| cluster.get_phase() == "auditing");
     let get_percentage =
         |cluster: &Cluster| cluster.members[0].engine.get_progress().phase_percentage;
     assert_eq!(get_percentage(&cluster), Some(0));
     cluster.compute_round().unwrap();
     assert_eq!(get_percentage(&cluster), Some(100));
-    assert_eq!(
-        u128::from(calls.count.swap(0, Relaxed)),
-        expected.states.count
-    );
-    let lost_count = cluster
-        .remove_member(1)
-        .engine
-        .get_progress()
-        .owned_state_count;
+    cluster.remove_member(1);
     cluster.expect_result(&expected);
-    assert_eq!(u128::from(calls.count.load(Relaxed)), lost_count);
+    assert_eq!(u128::from(calls.count.load(Relaxed)), expected.states.count);
 }
 
 #[test]
-fn the_digest_of_a_stopped_scan_is_not_kept() {
+fn the_digest_of_a_stopped_piece_is_not_kept() {
     for stopping_number in [1, 1000, 2600] {
-        let (mut cluster, expected, calls) = explore_counters();
+        let (mut cluster, expected, calls) = create_counting_cluster();
         calls.stopping_number.store(stopping_number, Relaxed);
-        assert!(matches!(cluster.compute_round(), Err(EngineError::Aborted)));
+        assert!(matches!(cluster.finish_search(), Err(EngineError::Aborted)));
         cluster.begin_epoch();
         cluster.expect_result(&expected);
         assert!(calls.count.load(Relaxed) < 2700);

@@ -108,10 +108,10 @@ fn a_returning_member_with_a_newer_key_discards_no_progress() {
 }
 
 /// Plants a fault: the first batch of a round is delivered `copy_count` times.
-struct FaultyOutbox<'a> {
-    cluster: &'a Cluster,
-    copy_count: usize,
-    batch_count: AtomicUsize,
+pub struct FaultyOutbox<'a> {
+    pub cluster: &'a Cluster,
+    pub copy_count: usize,
+    pub batch_count: AtomicUsize,
 }
 
 impl Outbox for FaultyOutbox<'_> {

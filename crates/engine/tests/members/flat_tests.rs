@@ -87,14 +87,16 @@ fn count_sequential_levels(model: &dyn Model) -> Vec<u128> {
     counts
 }
 
-fn create_viewed_problem() -> Problem {
+pub fn create_viewed_problem(depth: u32) -> Problem {
     // `path` is outside the view, and decides the successors. Every few levels are ranked.
-    let text = "
+    let text = &format!(
+        "
         var x: 0 .. 70; y: 0 .. 199; path: 0 .. 1000000000000000000;
         startstate x := 0; y := 0; path := 0; end;
-        ruleset step: 0 .. 29 do rule x < 70 & (path + step) % 15 = 0 | x = 0 ==>
+        ruleset step: 0 .. 29 do rule x < {depth} & (path + step) % 15 = 0 | x = 0 ==>
             x := x + 1; y := (y + path + step) % 200; path := (path * 31 + step + y) % 1000003;
-        end; end;";
+        end; end;"
+    );
     let problem = create_problem(text, Tuning::default());
     let description = Description {
         key_word_count: Some(1),
@@ -110,7 +112,7 @@ fn create_viewed_problem() -> Problem {
 
 #[test]
 fn a_level_that_exceeds_the_memory_is_ranked_in_slices() {
-    let mut problem = create_viewed_problem();
+    let mut problem = create_viewed_problem(70);
     let expected = search_alone(&problem);
     let mut unsliced = Cluster::new(&problem, 2);
     unsliced.expect_result(&expected);
@@ -133,7 +135,7 @@ fn a_level_that_exceeds_the_memory_is_ranked_in_slices() {
 
 #[test]
 fn a_view_keeps_the_first_state_of_each_key_at_any_depth_on_any_members() {
-    let mut problem = create_viewed_problem();
+    let mut problem = create_viewed_problem(70);
     let expected = search_alone(&problem);
     let level_counts = count_sequential_levels(&*problem.model);
     assert_eq!(level_counts.len(), 71);

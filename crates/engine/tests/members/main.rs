@@ -10,6 +10,7 @@ mod distribution_tests;
 mod flat_tests;
 mod loss_tests;
 mod memory_tests;
+mod piece_tests;
 mod placement_tests;
 mod plan_tests;
 mod sampling_tests;

@@ -1,0 +1,219 @@
+//! Levels that are expanded in several pieces, with the faults and the defects of `models/protocol.m`.
+
+use std::sync::atomic::AtomicUsize;
+
+use fleetcheck_engine::{EngineError, Hook, Participant, Problem, StealReply, Summary, Tuning};
+use fleetcheck_testkit::members::models::{FAILING_INVARIANT, add_plans, create_counters};
+use fleetcheck_testkit::members::{Cluster, search_alone};
+
+use crate::distribution_tests::FaultyOutbox;
+use crate::flat_tests::create_viewed_problem;
+use crate::loss_tests::lose_members_in_every_round;
+
+fn cut_levels(mut problem: Problem) -> Problem {
+    problem.hooks.enabled.push(Hook::RandomPieces);
+    problem.tuning.ignore_speeds = true;
+    problem
+}
+
+fn create_cut_counters(property: &str) -> Problem {
+    cut_levels(create_counters(property, Tuning::default()))
+}
+
+fn get_step_name(cluster: &Cluster) -> &'static str {
+    cluster.members[0].engine.get_step_name()
+}
+
+/// Returns the name of each round of a search without faults.
+fn list_steps(problem: &Problem, member_count: usize) -> Vec<&'static str> {
+    let mut cluster = Cluster::new(problem, member_count);
+    let mut steps = vec![get_step_name(&cluster)];
+    while cluster.run_round().unwrap().is_none() {
+        steps.push(get_step_name(&cluster));
+    }
+    steps
+}
+
+fn run_rounds(problem: &Problem, member_count: usize, round_count: usize) -> Cluster {
+    let mut cluster = Cluster::new(problem, member_count);
+    cluster.run_until(|cluster| cluster.phases.len() == round_count);
+    cluster
+}
+
+fn compare_result(cluster: &mut Cluster, expected: &Summary) -> Result<(), String> {
+    let actual = cluster.finish_search().map_err(|error| error.to_string())?;
+    let get_counts = |it: &Summary| (it.states, it.level_counts.clone(), it.rule_counts.clone());
+    match get_counts(&actual) == get_counts(expected) {
+        true => Ok(()),
+        false => Err("the result differs".into()),
+    }
+}
+
+/// Ends the epoch during each round in turn, with and without a lost batch or member.
+fn abort_every_round(problem: &Problem) -> Result<(), String> {
+    let (expected, steps) = (
+        search_alone(problem),
+        list_steps(&create_cut_counters(""), 3),
+    );
+    for round in 1..steps.len() - 1 {
+        let mut cluster = Cluster::new(problem, 3);
+        for _ in 0..round {
+            cluster.run_round().map_err(|error| error.to_string())?;
+        }
+        let outbox = FaultyOutbox {
+            cluster: &cluster,
+            copy_count: usize::from(round % 3 != 0),
+            batch_count: AtomicUsize::new(0),
+        };
+        let report = cluster.compute_round_through(&outbox).unwrap();
+        // The ledger has the piece, and the next round would notice the lost batch.
+        if round % 3 == 0 {
+            cluster.close_round(&report).unwrap();
+            cluster.compute_round().map_err(|error| error.to_string())?;
+        }
+        match round % 5 {
+            0 => drop(cluster.remove_member(round % 3)),
+            _ => cluster.begin_epoch(),
+        }
+        compare_result(&mut cluster, &expected)?;
+        let is_committed = steps[round - 1] == "commit" && round % 3 != 0 && round % 5 != 0;
+        if is_committed && cluster.count_rounds("rebuilding") > 0 {
+            return Err("a committed piece was repeated".into());
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn an_epoch_keeps_the_committed_pieces_and_nothing_unchecked() {
+    let steps = list_steps(&create_cut_counters(""), 3);
+    assert!(steps.iter().filter(|step| **step == "commit").count() > 19);
+    assert!(steps.windows(2).any(|pair| pair == ["level", "level"]));
+    assert_eq!(abort_every_round(&create_cut_counters("")), Ok(()));
+}
+
+#[test]
+fn each_planted_defect_of_a_recovery_is_caught() {
+    for (hook, symptom) in [
+        (Hook::KeepStaleBatches, "internal error"),
+        (Hook::KeepCounters, "ledger imbalance"),
+        (Hook::CountReplays, "the result differs"),
+        (Hook::CommitEarly, ""),
+        (Hook::SkipReplay, ""),
+        (Hook::SkipRollback, ""),
+        (Hook::DiscardOpenLevels, "a committed piece was repeated"),
+    ] {
+        let mut problem = create_cut_counters("");
+        problem.hooks.enabled.push(hook);
+        let result = abort_every_round(&problem);
+        assert!(
+            result
+                .as_ref()
+                .is_err_and(|message| message.contains(symptom)),
+            "{hook:?}: {result:?}"
+        );
+    }
+}
+
+/// Runs a round in which the first stolen chunk is expanded `copy_count` times. Returns whether one was stolen.
+fn run_stealing_round(cluster: &mut Cluster, copy_count: usize) -> Result<bool, EngineError> {
+    let engines = Vec::from_iter(cluster.members.iter().map(|member| &member.engine));
+    engines
+        .iter()
+        .try_for_each(|engine| engine.run_round(cluster))?;
+    let mut has_stolen = false;
+    for (index, victim) in engines.iter().enumerate() {
+        while let StealReply::Chunk(chunk) = victim.take_deferred_chunk() {
+            for _ in 0..if has_stolen { 1 } else { copy_count } {
+                engines[(index + 1) % engines.len()].run_chunk(&chunk, cluster)?;
+            }
+            has_stolen = true;
+        }
+    }
+    let reports = Vec::from_iter(engines.iter().map(|engine| engine.take_report()));
+    let report = engines[0].merge_reports(&reports)?;
+    cluster.close_round(&report).map(|_| has_stolen)
+}
+
+/// Another parent may supply each successor of the task, so no later tally need show the fault.
+#[test]
+fn a_dropped_or_doubled_task_fails_its_own_piece_also_in_a_replay() {
+    let mut problem = create_cut_counters("");
+    problem.hooks.enabled.push(Hook::DeferChunks);
+    problem.tuning.stealing = Some(true);
+    for (phase, copy_count) in [
+        ("exploring", 0),
+        ("exploring", 2),
+        ("rebuilding", 0),
+        ("rebuilding", 2),
+    ] {
+        let mut cluster = Cluster::new(&problem, 3);
+        while cluster.count_levels() < 10 {
+            run_stealing_round(&mut cluster, 1).unwrap();
+        }
+        if phase == "rebuilding" {
+            cluster.remove_member(1);
+            while cluster.count_rounds(phase) < 8 {
+                run_stealing_round(&mut cluster, 1).unwrap();
+            }
+        }
+        while get_step_name(&cluster) == "commit" {
+            run_stealing_round(&mut cluster, 1).unwrap();
+        }
+        assert_eq!(cluster.get_phase(), phase);
+        let error = run_stealing_round(&mut cluster, copy_count)
+            .unwrap_err()
+            .to_string();
+        assert!(error.contains("the shards listed"), "{phase}: {error}");
+    }
+}
+
+#[test]
+fn a_loss_in_any_piece_keeps_the_counterexample() {
+    let mut problem = create_cut_counters(FAILING_INVARIANT);
+    problem.tuning.rebalance_threshold = Some(50);
+    (problem.hooks.enabled).extend([Hook::SkewedHash, Hook::RandomCodecs]);
+    assert!(lose_members_in_every_round(&problem).contains("counterexample"));
+}
+
+#[test]
+fn a_loss_in_any_piece_keeps_the_least_origins() {
+    let mut problem = cut_levels(create_viewed_problem(18));
+    problem.hooks.enabled.push(Hook::ChangeKeys);
+    assert!(list_steps(&problem, 4).contains(&"ranking"));
+    lose_members_in_every_round(&problem);
+}
+
+#[test]
+fn a_loss_in_any_piece_of_sets_keeps_the_result() {
+    lose_members_in_every_round(&add_plans(create_cut_counters(""), 3, 1, 1));
+}
+
+/// Each epoch has a fixed number of rounds, which is far less than a rebuild or the trace needs.
+#[test]
+fn a_rebuild_and_a_counterexample_advance_under_frequent_epochs() {
+    let problem = create_cut_counters(FAILING_INVARIANT);
+    let mut cluster = run_rounds(&problem, 3, 20);
+    cluster.remove_member(1);
+    let mut percentages = Vec::new();
+    let summary = (0..1000).find_map(|round| {
+        if round % 7 == 0 {
+            cluster.begin_epoch();
+        }
+        let progress = cluster.members[0].engine.get_progress();
+        percentages.extend(
+            progress
+                .phase_percentage
+                .filter(|_| progress.phase == "counterexample"),
+        );
+        cluster.run_round().unwrap()
+    });
+    assert_eq!(
+        summary.unwrap().counterexample,
+        search_alone(&problem).counterexample
+    );
+    assert!(
+        percentages.is_sorted() && percentages.last() > Some(&90),
+        "{percentages:?}"
+    );
+}

@@ -58,7 +58,6 @@ static PROBLEMS: LazyLock<[Problem; 2]> = LazyLock::new(|| {
         let tuning = Tuning {
             uncompressed_batches,
             stealing: Some(false),
-            no_sender_log: true,
             ignore_speeds: true,
             checkpoint_interval_ms: Some(u64::MAX),
             ..Tuning::default()

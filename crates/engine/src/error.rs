@@ -10,8 +10,8 @@ use crate::EngineError;
 /// A condition that voids the round, and from which the search recovers by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Interruption {
-    /// A chain holds less than the inventory has reported.
-    ShortChain,
+    /// A chain does not have the position that its member has reported.
+    ChangedChain,
     /// Spilled data could not be read back. Its member's shards are rebuilt.
     DataLoss,
     /// The sets outgrew their memory within one task. The level is repeated after a garbage

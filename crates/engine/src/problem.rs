@@ -130,15 +130,11 @@ pub struct Tuning {
     /// multiplies the traffic, so it suits only a network faster than LZ4. See
     /// `journal/design/locality.md`.
     pub uncompressed_batches: bool,
-    /// Do not log sent batches on disk. That saves one write of each batch, but every recovery
-    /// then re-expands all surviving states, so it suits only very slow disks. See
-    /// `journal/design/recovery.md`.
-    pub no_sender_log: bool,
     /// Never size shards, batches or samples by measured speeds. A simulation needs this to be
     /// deterministic. See `journal/design/balancing.md`.
     pub ignore_speeds: bool,
-    /// Milliseconds between checkpoints; 10,000 by default. With 0, every level is saved before
-    /// the next begins.
+    /// Milliseconds between two saves of the shards: by default 5,000 on one machine, and 500 on a
+    /// cluster. With 0, every round saves what the earlier ones have committed.
     pub checkpoint_interval_ms: Option<u64>,
     /// The excess of entries on one member or shard from which shards split and move.
     pub rebalance_threshold: Option<u64>,

@@ -27,7 +27,9 @@ const MIN_STRAGGLER_MICROS: u64 = 400_000;
 const UNAVOIDABLE_WAIT_SHARE: f64 = 0.15;
 const WAIT_SHARE_PER_DOUBLING: f64 = 0.03;
 /// Resizing shards costs this share of exploring all stored entries.
-const RESIZING_COST: f64 = 0.3;
+const RESIZING_COST: f64 = 0.05;
+/// Shards move to idle members only if the rest of the search is this large, relative to the ledger.
+const MIN_GROWTH_FOR_MOVES: f64 = 0.03;
 /// Speeds are noisy, so shards are resized again only once the search has grown by this factor, or for
 /// this gain.
 const RESIZING_GROWTH_FACTOR: u64 = 5;
@@ -51,6 +53,8 @@ pub struct Balancer {
     pub used_count: u64,
     /// The search must grow by a quarter between two attempts to rebalance.
     entries_at_last_attempt: u64,
+    /// The epoch has not compared the members' shares yet.
+    pub is_measurement_due: bool,
     /// The next measurement sizes the shards by the members' speeds.
     has_straggler: bool,
     /// Those of the last measurement or sample, until they are adopted.
@@ -140,15 +144,20 @@ impl Balancer {
         }
     }
 
-    /// Returns the measurement of a move of shards, if they should move now.
+    /// Returns the measurement of a move of shards, if they should move now. They split only at a level's end.
     pub fn request_measurement(
         &mut self,
         load: Load,
         ledger: &Ledger,
+        is_level_end: bool,
         tuning: &Tuning,
     ) -> Option<MeasureShardsStep> {
         let (total, is_flat) = (ledger.entry_count, ledger.strategy.plan.is_none());
-        if total <= self.entries_at_last_attempt + self.entries_at_last_attempt / 4 {
+        let gain = self.estimate_resizing_gain(load);
+        let is_new_epoch = std::mem::take(&mut self.is_measurement_due) && self.used_count > 1;
+        let has_grown =
+            is_level_end && total > self.entries_at_last_attempt + self.entries_at_last_attempt / 4;
+        if !has_grown && !is_new_epoch && gain <= URGENT_RESIZING_GAIN {
             return None;
         }
         let used = || {
@@ -161,7 +170,6 @@ impl Balancer {
         let thread_count: u64 = used().map(|(used, _)| u64::from(used.thread_count)).sum();
         let is_memory_scarce = tuning.rebalance_threshold.is_some()
             || load.stored_bytes > memory_shares::REBALANCING.compute_bytes(memory_limit);
-        let gain = self.estimate_resizing_gain(load);
         let has_straggler = !tuning.ignore_speeds
             && (is_flat || total > MIN_TIMED_CORE_COUNT * self.used_count)
             && gain * estimate_growth(ledger) > RESIZING_COST
@@ -169,16 +177,19 @@ impl Balancer {
                 || total > RESIZING_GROWTH_FACTOR * self.entries_at_last_attempt);
         let threshold = (tuning.rebalance_threshold).unwrap_or(DEFAULT_REBALANCE_THRESHOLD);
         let is_overfull = load.excess_percentage > MAX_EXCESS_PERCENTAGE && load.excess > threshold;
-        let is_uneven = is_overfull && is_memory_scarce
+        let is_uneven = is_overfull && (is_memory_scarce || is_new_epoch)
             || load.shortfall > threshold / 8
             || load.oversized_shard / 4 > threshold;
+        let is_uneven = is_uneven && (has_grown || is_new_epoch);
         // Members that join this late would cost more than they save, and no member fills up.
         let is_nearly_finished =
-            tuning.rebalance_threshold.is_none() && estimate_growth(ledger) < 0.125;
+            tuning.rebalance_threshold.is_none() && estimate_growth(ledger) < MIN_GROWTH_FOR_MOVES;
         if !has_straggler && (!is_uneven || is_nearly_finished) {
             return None;
         }
-        self.entries_at_last_attempt = total;
+        if is_level_end {
+            self.entries_at_last_attempt = total;
+        }
         self.has_straggler = has_straggler;
         // The newest levels predict the work of a shard better than all do.
         let (first_level, entry_count) = match ledger.levels.last() {
@@ -189,9 +200,14 @@ impl Balancer {
         };
         let part_count = if first_level > 0 { 6 } else { 12 } * thread_count;
         Some(MeasureShardsStep {
-            part_size: (entry_count / part_count).max(1),
+            part_size: if is_level_end {
+                (entry_count / part_count).max(1)
+            } else {
+                u64::MAX
+            },
             first_level: first_level as u32,
-            closes_next_level: is_flat,
+            closes_next_level: is_level_end && is_flat,
+            is_level_end,
         })
     }
 
@@ -299,7 +315,7 @@ mod tests {
             ..Load::default()
         };
         if balancer
-            .request_measurement(load, &ledger, &Tuning::default())
+            .request_measurement(load, &ledger, true, &Tuning::default())
             .is_some()
         {
             let efforts = micros.map(|micros| Effort {

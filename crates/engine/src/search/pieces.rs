@@ -8,7 +8,7 @@ use super::Search;
 use super::ledger::Ledger;
 use super::level_report::LevelReport;
 use super::load::Load;
-use super::position::{WHOLE, select_rows};
+use super::position::{Position, WHOLE, select_rows};
 use super::step::{LevelStep, RoundStep};
 use super::width::estimate_barrier_micros;
 use crate::{CountChecksum, Hook, Problem, Tuning};
@@ -139,7 +139,10 @@ pub fn needs_commit(search: &Search, step: LevelStep, problem: &Problem) -> bool
                 && search.pieces.load.max_busy_micros > MIN_BARRIERS_PER_COMMIT * barrier_micros
         }
     };
-    step.to < WHOLE || !step.is_first || is_long && search.ledger.sharding.width > 0
+    step.to < WHOLE
+        || !step.is_first
+        || !search.moves.is_empty()
+        || is_long && search.ledger.sharding.width > 0
 }
 
 /// The rounds in which members append to their chains. All do so together, so that they wait for each
@@ -148,6 +151,8 @@ pub fn needs_commit(search: &Search, step: LevelStep, problem: &Problem) -> bool
 pub struct SaveSchedule {
     is_due: bool,
     unsaved_micros: u64,
+    /// What the last save but one has written, and the last.
+    pub positions: [Position; 2],
     /// Since the sharding has changed, or the epoch has begun.
     save_count: u32,
 }
@@ -155,18 +160,20 @@ pub struct SaveSchedule {
 impl SaveSchedule {
     /// Whether members save in a round with `step`.
     pub fn is_due(&self, step: &RoundStep) -> bool {
-        self.is_due && step.may_save()
+        (self.is_due || matches!(step, RoundStep::Move { .. })) && step.may_save()
     }
 
+    /// Records a round with `step`, before which the shards had the position `committed`.
     pub fn record_round(
         &mut self,
-        step: &RoundStep,
+        (step, committed): (&RoundStep, Position),
         busy_micros: u64,
         member_count: usize,
         tuning: &Tuning,
     ) {
         if self.is_due(step) {
             (self.unsaved_micros, self.save_count) = (0, self.save_count + 1);
+            self.positions = [self.positions[1], committed];
         }
         self.unsaved_micros += busy_micros * u64::from(!tuning.ignore_speeds);
         // Nearly every piece is longer than half of the intended time.

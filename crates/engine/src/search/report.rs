@@ -70,6 +70,8 @@ pub enum StepResult {
     Inventory(InventoryReport),
     Seed(SeedReport),
     Level(LevelReport),
+    /// The indexes of the moving shards whose targets have the runs that the step asks for.
+    Copies(Vec<u32>),
     Rank(RankReport),
     Plan(PlanReport),
     Distribution(DistributionProposal),
@@ -97,6 +99,7 @@ impl Report {
             (result @ None, other) => *result = other,
             (Inventory(result), Inventory(other)) => result.merge(other),
             (Level(result), Level(other)) => result.merge(other),
+            (Copies(result), Copies(other)) => result.extend(other),
             (Rank(result), Rank(other)) => result.merge(other),
             (Plan(result), Plan(other)) => result.merge(other),
             (Measurements(result), Measurements(other)) => result.merge(other),

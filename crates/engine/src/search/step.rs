@@ -43,6 +43,11 @@ pub enum RoundStep {
         width: Option<usize>,
     },
     MeasureShards(MeasureShardsStep),
+    /// Save, and report the moving shards whose targets have all runs. `previous` was the last piece.
+    Move {
+        attempt: u32,
+        previous: LevelStep,
+    },
     /// Send the entries of the shards that the new map splits or moves.
     Transfer,
     /// Insert the transferred entries.
@@ -66,6 +71,8 @@ pub struct MeasureShardsStep {
     pub part_size: u64,
     pub first_level: u32,
     pub closes_next_level: bool,
+    /// The last piece has ended its level, so shards may split.
+    pub is_level_end: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -118,7 +125,11 @@ impl RoundStep {
     pub fn may_save(&self) -> bool {
         matches!(
             self,
-            Self::Level(_) | Self::Audit | Self::Liveness(_) | Self::FindPredecessor { .. }
+            Self::Move { attempt: 0, .. }
+                | Self::Level(_)
+                | Self::Audit
+                | Self::Liveness(_)
+                | Self::FindPredecessor { .. }
         )
     }
 
@@ -150,7 +161,9 @@ impl RoundStep {
             Self::Inventory | Self::Seed => "exploring",
             Self::Level(_) | Self::Commit { .. } | Self::Rank { .. } => "exploring",
             Self::Plan { .. } | Self::Sample { .. } | Self::Distribute { .. } => "planning",
-            Self::MeasureShards(_) | Self::Transfer | Self::Install => "rebalancing",
+            Self::MeasureShards(_) | Self::Move { .. } | Self::Transfer | Self::Install => {
+                "rebalancing"
+            }
             Self::Audit | Self::Finished(_) => "auditing",
             Self::Liveness(check) if check.is_constructing_counterexample() => "counterexample",
             Self::Liveness(_) => "liveness",

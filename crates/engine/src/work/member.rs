@@ -22,6 +22,7 @@ use crate::search::load::{Effort, Load};
 use crate::search::placement::Capacity;
 use crate::search::position::{Position, WHOLE};
 use crate::search::report::{InventoryReport, MemberInventory, Report, StepResult};
+use crate::search::shard_map::Assignment;
 use crate::search::step::{LevelStep, RoundStep};
 use crate::space::StateSpace;
 use crate::store::memory::MemoryAccount;
@@ -30,6 +31,8 @@ use crate::{EngineError, Hook, catch_panic};
 
 /// After this many recoveries from unreadable files, a member ends the run.
 const MAX_DATA_LOSS_COUNT: u32 = 8;
+/// The effort of a member reflects about this many intervals between two saves.
+const EFFORT_SAVE_COUNT: u64 = 6;
 /// A member whose entries were stolen would have taken at most this many times as long without that.
 const MAX_UNSHARED_RATIO: f64 = 3.0;
 
@@ -228,6 +231,11 @@ impl<S: StateSpace> ShardExecutor<S> {
             }
             false => micros,
         };
+        // All members forget at the same time, so that their efforts stay comparable.
+        if input.is_save_due {
+            self.effort.entry_count -= self.effort.entry_count / EFFORT_SAVE_COUNT;
+            self.effort.micros -= self.effort.micros / EFFORT_SAVE_COUNT;
+        }
         if !step.is_replay {
             self.effort.entry_count += entry_count;
             self.effort.micros += unshared_micros;
@@ -340,19 +348,22 @@ impl<S: StateSpace> ShardExecutor<S> {
                 shard.states.lock().load(&mut state.context)
             })
         });
+        let is_opened = |shard: &_| opened.iter().any(|other| Arc::ptr_eq(shard, other));
         if result.is_err() {
-            let is_opened = |shard: &_| opened.iter().any(|other| Arc::ptr_eq(shard, other));
             self.shards.owned.retain(|shard| !is_opened(shard));
             self.shards.map = Arc::default();
         }
         result?;
         let assignments = (input.search.map.shards.iter()).filter(|it| it.owner == input.member);
-        let mut shards = self.shards.owned.iter().zip(assignments);
-        match shards
-            .all(|(shard, assignment)| shard.states.lock().get_position() >= assignment.position)
-        {
+        // A late copy may have added a level since the inventory.
+        let is_expected = |(shard, assignment): (&Arc<OwnedShard<S>>, &Assignment)| {
+            let position = shard.states.lock().get_position();
+            position >= assignment.position
+                && (position.level_count == assignment.position.level_count || !is_opened(shard))
+        };
+        match self.shards.owned.iter().zip(assignments).all(is_expected) {
             true => Ok(()),
-            false => Err(Interruption::ShortChain.into()),
+            false => Err(Interruption::ChangedChain.into()),
         }
     }
 }

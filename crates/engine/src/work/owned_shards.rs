@@ -1,6 +1,7 @@
 //! The shards that a member holds, and how they follow the shard map.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -44,10 +45,10 @@ impl<S: StateSpace> OwnedShards<S> {
         }
     }
 
-    fn get_chain_id(&self, shard: &OwnedShard<S>) -> ChainId {
+    pub fn create_chain_id(&self, range: &Range<u64>) -> ChainId {
         ChainId {
             layout: self.layout,
-            range: shard.range.clone(),
+            range: range.clone(),
         }
     }
 
@@ -57,7 +58,7 @@ impl<S: StateSpace> OwnedShards<S> {
         let mut chains = HashMap::from_iter(held.map(|(id, position)| (id, (position, false))));
         for shard in &self.owned {
             let position = shard.states.lock().get_position();
-            chains.insert(self.get_chain_id(shard), (position, true));
+            chains.insert(self.create_chain_id(&shard.range), (position, true));
         }
         let create_inventory = |(id, (position, is_owner))| ChainInventory {
             id,

@@ -1,16 +1,42 @@
 //! Maps each step that needs only the shards to its tasks.
 
+use std::time::Duration;
+
+use foldhash::HashMap;
+
 use super::executor::RoundInput;
+use super::owned_shards::OwnedShards;
 use super::ranking::LevelNumbers;
 use super::round::Round;
 use super::{audit, level, level_sample, transfer};
 use crate::error::{Interruption, RoundResult};
 use crate::search::load::Effort;
 use crate::search::numbering::RankPhase;
-use crate::search::position::WHOLE;
+use crate::search::position::{Position, WHOLE};
 use crate::search::report::{ShardMeasurements, StepResult};
 use crate::search::step::RoundStep;
 use crate::space::StateSpace;
+
+const COPY_POLLING_INTERVAL: Duration = Duration::from_millis(4);
+
+/// Returns the indexes of the shards that move to this member, and that it holds up to `position`.
+fn list_copied_shards<S: StateSpace>(
+    shards: &OwnedShards<S>,
+    RoundInput { search, member, .. }: RoundInput,
+    position: Position,
+) -> Vec<u32> {
+    let mut indexes = Vec::from_iter(search.moves.iterate_incoming_shards(member));
+    if !indexes.is_empty() {
+        let positions = HashMap::from_iter(shards.storage.list_chain_positions());
+        let boundaries = search.ledger.sharding.compute_boundary_digest();
+        indexes.retain(|&index| {
+            let id = shards.create_chain_id(&search.map.shards[index as usize].range);
+            let held = positions.get(&id).copied().unwrap_or_default();
+            held.restrict_to_boundaries(boundaries) >= position
+        });
+    }
+    indexes
+}
 
 pub fn run_step<S: StateSpace>(
     round: &mut Round<S>,
@@ -57,7 +83,17 @@ pub fn run_step<S: StateSpace>(
                 let mut states = shard.states.lock();
                 level::receive_successors(state, &mut states, shard, previous.level + 1)
             })?;
-            StepResult::None
+            let position = input.search.saves.positions[0];
+            StepResult::Copies(list_copied_shards(destinations.shards, input, position))
+        }
+        RoundStep::Move { attempt, .. } => {
+            if *attempt > 0 && !space.get_compiled().problem.tuning.ignore_speeds {
+                std::thread::sleep(COPY_POLLING_INTERVAL);
+            }
+            let mut indexes =
+                list_copied_shards(destinations.shards, input, input.search.committed);
+            indexes.retain(|&index| input.search.moves.is_ready(index));
+            StepResult::Copies(indexes)
         }
         RoundStep::Rank { next, phase } => {
             if matches!(phase, RankPhase::Sample) {

@@ -36,7 +36,7 @@ pub fn split_shard_into_parts<S: StateSpace>(
     let stride = remaining_count.div_ceil(MAX_SAMPLE_COUNT);
     let (mut placements, mut entries, mut position) = (Vec::new(), Vec::new(), 0..);
     let mut hashes = Vec::new();
-    for index in indexes.filter(|_| remaining_count > 2 * part_size) {
+    for index in indexes.filter(|_| remaining_count / 2 > part_size) {
         space.get_compiled().check_abort()?;
         history
             .get_chunk(index)?

@@ -1,0 +1,99 @@
+//! Shards that change their owner without a transfer.
+//!
+//! The *target* of a move becomes a holder of the shard's chain, and catches up while the search goes on.
+//! Then all members save after a commit, and wait until the targets have those last runs. A shard whose
+//! target is late stays with its owner, so a move never repeats a piece.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::position::Position;
+use super::shard_map::ShardMap;
+
+/// The targets that have caught up wait this many commits for the others.
+const MAX_WAITING_COMMIT_COUNT: u32 = 2;
+/// A target that has not caught up after this many commits has no room for its copy.
+const MAX_COMMIT_COUNT: u32 = 200;
+/// The members wait for the last runs in at most this many rounds.
+const MAX_ATTEMPT_COUNT: u32 = 100;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Moves {
+    /// By the index of the shard.
+    targets: BTreeMap<u32, u32>,
+    /// The shards whose targets lacked only the last runs in the last round.
+    ready_shards: Vec<u32>,
+    commit_count: u32,
+    waiting_commit_count: u32,
+}
+
+impl Moves {
+    /// Takes the target of each shard of `balanced` that `map` gives to another member.
+    pub fn new(map: &ShardMap, balanced: &ShardMap) -> Self {
+        let shards = (0..).zip(map.shards.iter().zip(&balanced.shards));
+        let moved = shards.filter(|(_, (shard, target))| shard.owner != target.owner);
+        Self {
+            targets: moved.map(|(index, (_, it))| (index, it.owner)).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.targets.is_empty()
+    }
+
+    pub fn get_target(&self, shard_index: usize) -> Option<u32> {
+        self.targets.get(&(shard_index as u32)).copied()
+    }
+
+    /// Iterates over the indexes of the shards that move to `member`.
+    pub fn iterate_incoming_shards(&self, member: u32) -> impl Iterator<Item = u32> {
+        let targets = self.targets.iter();
+        targets.filter_map(move |(&index, &target)| (target == member).then_some(index))
+    }
+
+    pub fn is_ready(&self, shard_index: u32) -> bool {
+        self.ready_shards.binary_search(&shard_index).is_ok()
+    }
+
+    /// Takes the shards whose targets had caught up at a commit. Returns whether those should move now.
+    pub fn record_commit(&mut self, mut ready_shards: Vec<u32>) -> bool {
+        self.commit_count += 1;
+        if self.commit_count > MAX_COMMIT_COUNT {
+            *self = Self::default();
+            return false;
+        }
+        ready_shards.sort_unstable();
+        self.waiting_commit_count += u32::from(!ready_shards.is_empty());
+        self.ready_shards = ready_shards;
+        !self.ready_shards.is_empty()
+            && (self.ready_shards.len() == self.targets.len()
+                || self.waiting_commit_count > MAX_WAITING_COMMIT_COUNT)
+    }
+
+    /// Whether the members wait another round after `attempt`, in which the `arrived_shards` were complete.
+    pub fn should_wait(&self, attempt: u32, arrived_shards: &[u32]) -> bool {
+        arrived_shards.len() < self.ready_shards.len() && attempt + 1 < MAX_ATTEMPT_COUNT
+    }
+
+    /// Returns `map` with the `arrived_shards` at their targets, which have them up to `position`. The
+    /// other ready shards give up their moves, since a slow target would delay every further attempt.
+    pub fn complete_moves(
+        &mut self,
+        map: &ShardMap,
+        arrived_shards: &[u32],
+        position: Position,
+    ) -> ShardMap {
+        let mut shards = map.shards.clone();
+        for index in arrived_shards {
+            let shard = &mut shards[*index as usize];
+            (shard.owner, shard.position) = (self.targets[index], position);
+        }
+        for index in std::mem::take(&mut self.ready_shards) {
+            self.targets.remove(&index);
+        }
+        self.waiting_commit_count = 0;
+        ShardMap::new(shards)
+    }
+}

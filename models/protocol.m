@@ -1,15 +1,14 @@
--- Recovery of a search without rollback. This design is NOT BUILT: epochs.m models today's code.
--- journal/design/recovery-without-rollback.md explains it.
+-- Recovery of a search without rollback. journal/design/recovery-without-rollback.md explains it.
 --
--- A round expands one *piece* of a level. The ledger checks the round and *commits* it, which moves
--- the ledger's *position* to the end of the piece. Each shard then writes an immutable *run*: a *delta*
--- with the candidates that it has not written yet or, at the end of a level, the whole next level.
--- Runs are copied in the background. After a fault, the member with the longest chain of runs owns
--- the shard, and the pieces after that chain are *replayed* for it. Recomputation is the replay for
--- an empty chain.
+-- A round expands one *piece* of a level. The ledger adds the piece once its states have been expanded,
+-- which moves the ledger's *position* to its end. The shards *commit* it once its traffic has been checked
+-- too. Each then writes an immutable *run*: a *delta* with the candidates that it has not written yet or, at
+-- the end of a level, the whole next level. Runs are copied in the background. After a fault, the member
+-- with the longest chain of runs owns the shard, and what follows that chain is *replayed* for it, in pieces
+-- of any length. Recomputation is the replay for an empty chain. A chain may be ahead of the ledger.
 --
--- Not modelled: the barrier and the delivery of a new epoch, which stay as in epochs.m, a loss of the
--- ledger, splits, the compaction of runs, and the phases after the audit.
+-- Not modelled: the barrier and the delivery of a new epoch, which are in epochs.m, short levels that are
+-- closed before their commit, splits, the compaction of runs, and the phases after the audit.
 --
 -- The searched graph is fixed. States 1, 3, 4 and 6 are in shard 0, and the others in shard 1.
 --
@@ -28,8 +27,8 @@ const
   RESET_COUNTERS: true;         -- So are its counters.
   COUNT_PIECES_ONCE: true;      -- A replay adds nothing to the ledger.
   CHECK_TRAFFIC: true;          -- A round must receive what it sent.
-  CHECK_LEVELS: true;           -- The pieces of a level must add up to it.
-  CHECK_REPLAYS: true;          -- A replay must expand what the piece first did.
+  CHECK_NEW_PIECES: true;       -- A new piece must expand as many states as its owners list.
+  CHECK_REPLAYS: true;          -- So must a replayed one.
   WRITE_AFTER_COMMIT: true;     -- A run is written only for a committed position.
   WRITE_ABORTED_INSERTS: true;  -- The next delta includes what an aborted round inserted.
   WRITE_LOWER_ORIGINS: true;    -- It also includes a written candidate whose origin has decreased.
@@ -80,7 +79,7 @@ type
   end;
 
 var
-  phase: enum { BetweenRounds, Expanding, Writing, Interrupted, Verified, LedgerFailed };
+  phase: enum { BetweenRounds, Expanding, Committing, Writing, Interrupted, Verified, LedgerFailed };
   is_member: array [WorkerId] of boolean;
   chains: array [WorkerId] of array [ShardId] of Chain;
   shards: array [ShardId] of Shard;
@@ -96,6 +95,8 @@ var
   counters: record
     sent_count: 0 .. 4 * EDGE_COUNT;
     received_count: 0 .. 4 * EDGE_COUNT;
+    level: Tally;
+    listed_count: 0 .. STATE_COUNT;
     expanded: Tally;
   end;
 
@@ -104,9 +105,9 @@ var
 
   ledger: record
     position: Position;
-    is_mark: array [Position] of boolean;    -- A piece ends here.
-    pieces: array [RunPosition] of Tally;    -- The expanded states of the piece that ends here.
-    levels: array [Position] of Tally;       -- The states of the level that starts here.
+    -- Of the level that starts at a position: the states of its pieces, and all its states.
+    expanded: array [Position] of Tally;
+    levels: array [Position] of Tally;
   end;
 
   -- History, which the protocol does not read.
@@ -241,13 +242,11 @@ begin
   return position;
 end;
 
--- A new piece has any length within its level. A replay repeats a committed piece.
+-- A piece has any length within its level. It is either new or replayed.
 function is_piece(first: Position; last: Position): boolean;
 begin
-  return first < last & (first < ledger.position -> ledger.is_mark[last])
-    & forall p: Position do
-        first < p & p < last -> !is_level_start(p) & !ledger.is_mark[p]
-      end;
+  return first < last & (first < ledger.position -> last <= ledger.position)
+    & forall p: Position do first < p & p < last -> !is_level_start(p) end;
 end;
 
 function is_in_piece(s: StateId): boolean;
@@ -260,8 +259,7 @@ end;
 
 function is_round_complete(): boolean;
 begin
-  return phase = Expanding & forall s: StateId do round.tasks[s] = None end
-    & forall e: EdgeId do !round.is_in_flight[e] end;
+  return phase = Committing & forall e: EdgeId do !round.is_in_flight[e] end;
 end;
 
 function can_read_levels(): boolean;
@@ -280,53 +278,40 @@ begin
   end;
 end;
 
-function compute_level_tally(): Tally;
+-- The states of the closed level that starts at `level`.
+function compute_level_tally(level: Position): Tally;
 var tally: Tally;
 begin
   tally := 0;
   for s: StateId do
-    alias h: get_shard(s) do
-      if (round.is_target[h] ? merge_origin(h, s) : chains[shards[h].owner][h][round.end_position].origins[s]) != 0
-      then
-        tally := tally + compute_tally(s);
-      end;
+    if (level = 0 ? s < LEVEL_1_START : chains[shards[get_shard(s)].owner][get_shard(s)][level].origins[s] != 0)
+    then
+      tally := tally + compute_tally(s);
     end;
   end;
   return tally;
 end;
 
-function sum_level_pieces(): Tally;
-var tally: Tally;
+-- Adds the expanded piece to the ledger, and returns whether the ledger's equations hold.
+function add_piece(): boolean;
+var is_replay: boolean; level: Position;
 begin
-  tally := 0;
-  for p: RunPosition do
-    if get_level_start(round.first_position) < p & p <= round.end_position then
-      tally := tally + ledger.pieces[p];
-    end;
+  is_replay := round.end_position <= ledger.position;
+  level := get_level_start(round.first_position);
+  if (is_replay ? CHECK_REPLAYS : CHECK_NEW_PIECES)
+     & counters.expanded >> STATE_COUNT != counters.listed_count
+  then
+    return false;
   end;
-  return tally;
-end;
-
--- Adds the round to the ledger, and returns whether the ledger's equations hold.
-function commit_round(): boolean;
-var is_replay: boolean;
-begin
-  alias last: round.end_position do
-    is_replay := last <= ledger.position;
-    if CHECK_TRAFFIC & counters.sent_count != counters.received_count then return false; end;
-    if is_replay & CHECK_REPLAYS & counters.expanded != ledger.pieces[last] then return false; end;
-    if !is_replay | !COUNT_PIECES_ONCE then
-      ledger.pieces[last] := ledger.pieces[last] + counters.expanded;
-    end;
-    if !is_replay then
-      ledger.position := last;
-      ledger.is_mark[last] := true;
-    end;
-    if !is_level_start(last) then return true; end;
-    if !is_replay then ledger.levels[last] := compute_level_tally(); end;
-    return ledger.levels[last] = compute_level_tally()
-      & (CHECK_LEVELS -> sum_level_pieces() = ledger.levels[get_level_start(round.first_position)]);
+  if !is_replay & round.first_position = level then ledger.levels[level] := counters.level; end;
+  if ledger.levels[level] != counters.level then return false; end;
+  if !is_replay | !COUNT_PIECES_ONCE then
+    ledger.expanded[level] := ledger.expanded[level] + counters.expanded;
   end;
+  counters.expanded := 0;
+  if is_replay then return true; end;
+  ledger.position := round.end_position;
+  return is_level_start(ledger.position) -> ledger.expanded[level] = ledger.levels[level];
 end;
 
 procedure write_run(h: ShardId);
@@ -393,7 +378,6 @@ ruleset member_count: WORKER_COUNT - 1 .. WORKER_COUNT do
       shards[h].owner := h % member_count;
       shards[h].is_warm := true;
     end;
-    for s: 0 .. LEVEL_1_START - 1 do ledger.levels[0] := ledger.levels[0] + compute_tally(s); end;
   end;
 end;
 
@@ -408,7 +392,15 @@ ruleset last: RunPosition do
     round.first_position := get_next_position();
     round.end_position := last;
     for h: ShardId do round.is_target[h] := get_shard_position(h) < last; end;
-    for s: StateId do round.tasks[s] := is_in_piece(s) ? AtOwner : None; end;
+    counters.level := compute_level_tally(get_level_start(round.first_position));
+    counters.listed_count := 0;
+    for s: StateId do
+      if is_in_piece(s) then
+        round.tasks[s] := AtOwner;
+        counters.listed_count := counters.listed_count + 1;
+      end;
+    end;
+    cover "chain is ahead of the ledger" last > ledger.position & !round.is_target[0];
     cover "replay for one shard" last <= ledger.position & round.is_target[0] != round.is_target[1];
     cover "recomputation of an earlier level"
       round.first_position = 0 & ledger.position > LEVEL_1_START;
@@ -456,12 +448,15 @@ ruleset e: EdgeId do
   end;
 end;
 
-fair rule "members commit the round"
-  is_round_complete() & (!is_level_start(round.end_position) | can_read_levels())
-==>
+fair rule "ledger adds the piece" phase = Expanding & forall s: StateId do round.tasks[s] = None end ==>
+begin
+  phase := add_piece() ? Committing : LedgerFailed;
+end;
+
+fair rule "members commit the round" is_round_complete() ==>
 begin
   cover "ledger catches a dropped batch" counters.sent_count > counters.received_count;
-  if commit_round() then phase := Writing; else phase := LedgerFailed; end;
+  phase := (CHECK_TRAFFIC -> counters.sent_count = counters.received_count) ? Writing : LedgerFailed;
   clear counters;
 end;
 
@@ -496,7 +491,7 @@ begin
       stored := stored + compute_tally(s);
     end;
   end;
-  phase := stored = expected & ledger.levels[END_POSITION] = 0 ? Verified : LedgerFailed;
+  phase := stored = expected & compute_level_tally(END_POSITION) = 0 ? Verified : LedgerFailed;
 end;
 
 ------------------------------------------------------------------------------------------------
@@ -668,6 +663,22 @@ ruleset w: WorkerId; h: ShardId; p: RunPosition do
   end;
 end;
 
+-- After a power loss on all members, the longest manifest may be older than some chains.
+ruleset position: Position do
+  rule "ledger goes back"
+    may_fail() & position < ledger.position & is_level_start(position)
+  ==>
+  begin
+    count_fault();
+    ledger.position := position;
+    for p: Position do
+      if p >= position then ledger.expanded[p] := 0; ledger.levels[p] := 0; end;
+    end;
+    for h: ShardId do discard_table(h); end;
+    abort_round();
+  end;
+end;
+
 -- A bug that no member notices. The ledger must fail rather than give a wrong result. There is at most
 -- one, since dropping a task and counting it twice cancel out.
 ruleset e: EdgeId do
@@ -699,7 +710,7 @@ function sum_all_pieces(): Tally;
 var tally: Tally;
 begin
   tally := 0;
-  for p: RunPosition do tally := tally + ledger.pieces[p]; end;
+  for p: Position do tally := tally + ledger.expanded[p]; end;
   return tally;
 end;
 

@@ -146,42 +146,6 @@ fn a_rebuilt_level_that_differs_from_the_log_is_an_internal_error() {
     );
 }
 
-#[test]
-fn a_damaged_sender_log_falls_back_to_expansion() {
-    let problem = create_plain_problem();
-    for damage in DAMAGES {
-        let mut cluster = Cluster::new(&problem, 4);
-        cluster.run_levels(SAVED_LEVEL_COUNT);
-        damage_files(&cluster, "sent", damage);
-        cluster.remove_member(2);
-        cluster.expect_result(&search_alone(&problem));
-    }
-}
-
-/// With unreadable histories, only the log can tell what the survivors sent.
-#[test]
-fn the_sender_log_replaces_the_expansion_of_surviving_levels() {
-    for no_sender_log in [false, true] {
-        let mut problem = create_spilling_problem();
-        problem.tuning.no_sender_log = no_sender_log;
-        // A descheduled member would lose shards, whose earlier levels are not in the log of their new owner.
-        problem.tuning.ignore_speeds = true;
-        let mut cluster = Cluster::new(&problem, 3);
-        cluster.run_levels(SAVED_LEVEL_COUNT);
-        cluster.remove_member(2);
-        cluster.run_until(|cluster| cluster.get_phase() == "rebuilding");
-        damage_files(&cluster, "segment", DAMAGES[0]);
-        cluster.run_until(|cluster| cluster.phases.len() == SAVED_LEVEL_COUNT);
-        // The inventory and the seed round come first. A failed read causes another inventory.
-        let uninterrupted_count = SAVED_LEVEL_COUNT - 2;
-        assert_eq!(
-            cluster.count_rounds("rebuilding") == uninterrupted_count,
-            !no_sender_log
-        );
-        cluster.expect_result(&search_alone(&problem));
-    }
-}
-
 fn create_spilling_problem() -> Problem {
     let mut problem = create_counters(FAILING_LIVENESS, create_plain_problem().tuning);
     problem.hooks.spill_threshold = Some(0);

@@ -12,6 +12,7 @@ use fleetcheck_engine::MemoryPool;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{sleep, timeout};
 
@@ -62,13 +63,14 @@ fn mark_log_failure(error: anyhow::Error) -> anyhow::Error {
 struct Services {
     acceptor: Acceptor,
     server: Server,
-    worker: WorkerHandle,
+    worker: Arc<WorkerHandle>,
 }
 
 /// A node that has loaded its log and accepts connections.
 pub struct ClusterNode {
     runtime: Runtime,
     member: Arc<LogMember>,
+    worker: Arc<WorkerHandle>,
     /// The node stops if one of them panics. Without it, the node would look healthy and do no work.
     tasks: JoinSet<()>,
     _directory_lock: File,
@@ -80,27 +82,40 @@ impl ClusterNode {
         let memory_pool = MemoryPool::new(options.memory_limit);
         let runtime = create_runtime(options.thread_count, memory_pool.clone())?;
         let mut tasks = JoinSet::new();
-        let member = runtime.block_on(start_services(options, memory_pool, &mut tasks))?;
+        let (member, worker) =
+            runtime.block_on(start_services(options, memory_pool, &mut tasks))?;
         Ok(Self {
             runtime,
             member,
+            worker,
             tasks,
             _directory_lock: directory_lock,
         })
     }
 
-    /// Runs until the log fails or a task panics, and returns the cause.
-    pub fn run(self) -> anyhow::Error {
+    /// Runs until the log fails or a task panics. Returns `Ok` once the node has been drained after
+    /// SIGTERM. A second signal ends the drain.
+    pub fn run(self) -> Result<()> {
         let (runtime, member, mut tasks) = (self.runtime, self.member, self.tasks);
         let log_task = runtime.spawn(async move { member.run().await });
+        let leave_on_signal = async {
+            let mut terminate = signal(SignalKind::terminate())?;
+            terminate.recv().await;
+            tokio::select! {
+                () = self.worker.leave_cluster() => {}
+                _ = terminate.recv() => {}
+            }
+            Ok(())
+        };
         let result = runtime.block_on(async {
             tokio::select! {
-                result = log_task => result,
-                error = wait_for_panic(&mut tasks) => Err(error),
+                error = log_task => Err(error.unwrap_or_else(anyhow::Error::new)),
+                error = wait_for_panic(&mut tasks) => Err(error.into()),
+                result = leave_on_signal => result,
             }
         });
         runtime.shutdown_background();
-        result.unwrap_or_else(anyhow::Error::new)
+        result
     }
 }
 
@@ -145,7 +160,7 @@ async fn start_services(
     options: NodeOptions,
     memory_pool: Arc<MemoryPool>,
     tasks: &mut JoinSet<()>,
-) -> Result<Arc<LogMember>> {
+) -> Result<(Arc<LogMember>, Arc<WorkerHandle>)> {
     let (mut config, node_id) = (options.config, options.node_id);
     let principal = Principal::select_for_node(config.get_directory(), node_id);
     // A node without its credential must not create a log.
@@ -209,16 +224,17 @@ async fn start_services(
             false => tokio::sync::watch::channel(None).1,
         },
     };
+    let worker = Arc::new(WorkerHandle::start(context, tasks));
     let services = Services {
         acceptor,
-        worker: WorkerHandle::start(context, tasks),
+        worker: worker.clone(),
         server: Server {
             member: member.clone(),
             scheduler: Scheduler::start(member.clone(), revocations, tasks),
         },
     };
     tasks.spawn(accept_connections(listener, Arc::new(services)));
-    Ok(member)
+    Ok((member, worker))
 }
 
 /// Operators often copy the whole directory of `cluster init` to each machine.
@@ -336,7 +352,7 @@ mod tests {
         })
         .unwrap();
         (node.tasks).spawn_on(async { panic!("planted") }, node.runtime.handle());
-        let error = node.run();
+        let error = node.run().unwrap_err();
         assert!(error.to_string().contains("planted"), "{error}");
     }
 }

@@ -175,6 +175,12 @@ impl Participant for Engine {
         self.compiled.stop.set_aborted(true);
     }
 
+    fn request_stop(&self, _leaving_members: &[u32]) {}
+
+    fn get_drained_count(&self) -> Option<usize> {
+        None
+    }
+
     fn run_round(&self, outbox: &dyn Outbox) -> Result<(), EngineError> {
         let driver = &mut *self.driver.lock();
         let batches = match driver.search.step {

@@ -7,6 +7,8 @@
 //! the next round without a coordinator. Any failure ends the *epoch*: the survivors begin a new
 //! one, whose first rounds find out what they still hold and rebuild the rest.
 
+use std::time::Duration;
+
 use fleetcheck_model::{CompileError, FailureId};
 use serde::{Deserialize, Serialize};
 
@@ -124,8 +126,7 @@ pub struct Progress {
     pub memory_bytes: u64,
     /// The size of this member's files.
     pub disk_bytes: u64,
-    /// After [`Participant::request_handover`]: the others can go on without this member, and
-    /// rebuild nothing.
+    /// This member owns no shard.
     pub is_handed_over: bool,
     /// In a simulation, and in a search once random walks beside it have found a violation.
     pub walks: Option<Box<WalkProgress>>,
@@ -185,6 +186,20 @@ pub trait Outbox: Sync {
     fn send_batch(&self, member: usize, batch: Vec<u8>) -> Result<(), EngineError>;
 }
 
+/// Copies a member's chains to other members, outside the rounds. It limits its own messages in transit.
+/// Within an epoch, those from one member to another arrive exactly once and in order.
+pub trait CopyStream: Sync {
+    /// Queues a message of the member `source`, and does not wait for the disk.
+    fn deliver_message(&self, source: u32, message: Vec<u8>);
+
+    /// Reads and writes some runs, or waits up to `timeout` for that to become possible. One background
+    /// thread calls it at any time, even during `begin_epoch`.
+    fn run_work(&self, timeout: Duration);
+
+    /// Returns the messages of the current epoch that are ready, with their destinations.
+    fn take_messages(&self) -> Vec<(u32, Vec<u8>)>;
+}
+
 /// One member of a search. It lives for a run, across epochs.
 ///
 /// One thread calls `begin_epoch` and then, per round: `run_round`, any number of `run_chunk`,
@@ -204,9 +219,17 @@ pub trait Participant: Send + Sync {
     /// Makes a running `run_round` or `run_chunk` return [`EngineError::Aborted`] soon.
     fn abort_epoch(&self);
 
-    /// Asks the search to move all shards of this member to the others, between two levels. It
-    /// holds until the next `begin_epoch`, and has no effect once the exploration has ended.
-    fn request_handover(&self) {}
+    /// Asks the search to end this epoch at its next commit, once the other members hold the chains of
+    /// `leaving_members`. Every member gets the same calls, and a later list extends an earlier one.
+    fn request_stop(&self, leaving_members: &[u32]);
+
+    /// Returns how many of the leaving members are drained, if the last `advance_round` has stopped the
+    /// epoch. No round follows then, and an epoch without those members repeats nothing.
+    fn get_drained_count(&self) -> Option<usize>;
+
+    fn get_copy_stream(&self) -> Option<&dyn CopyStream> {
+        None
+    }
 
     /// Does this member's work for the current round. All batches are sent on return.
     fn run_round(&self, outbox: &dyn Outbox) -> Result<(), EngineError>;

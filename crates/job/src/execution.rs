@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use fleetcheck_engine::{
-    Advance, Engine, EngineError, LedgerEntry, Outbox, Participant, Progress, Resources,
-    StealReply, Summary, WalkProgress,
+    Advance, CopyStream, Engine, EngineError, LedgerEntry, Outbox, Participant, Progress,
+    Resources, StealReply, Summary, WalkProgress,
 };
 use fleetcheck_simulation::{Simulation, WalkProblem};
 
@@ -166,8 +166,16 @@ impl Participant for Execution {
         self.get_participant().abort_epoch();
     }
 
-    fn request_handover(&self) {
-        self.get_participant().request_handover();
+    fn request_stop(&self, leaving_members: &[u32]) {
+        self.get_participant().request_stop(leaving_members);
+    }
+
+    fn get_drained_count(&self) -> Option<usize> {
+        self.get_participant().get_drained_count()
+    }
+
+    fn get_copy_stream(&self) -> Option<&dyn CopyStream> {
+        self.get_participant().get_copy_stream()
     }
 
     fn run_round(&self, outbox: &dyn Outbox) -> Result<(), EngineError> {

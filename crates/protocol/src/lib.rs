@@ -21,4 +21,6 @@ pub use ledger::extend_ledger;
 pub use options::ClusterOptions;
 pub use scheduler::{LogProposal, RunRecord, Scheduler, SchedulerOutput};
 pub use timeouts::{StallFreeClock, Timeouts};
-pub use worker::{Backend, BatchRefusal, Search, Task, TaskResult, WorkerMachine, WorkerOutput};
+pub use worker::{
+    Backend, BatchRefusal, CopyTask, Search, Task, TaskResult, WorkerMachine, WorkerOutput,
+};

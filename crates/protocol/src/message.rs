@@ -58,6 +58,16 @@ pub enum Item {
     StealReply {
         chunk: Option<ByteBuf>,
     },
+    Copy(CopyMessage),
+}
+
+/// A message of a [`CopyStream`](fleetcheck_engine::CopyStream). It follows the route of a batch, but
+/// belongs to no round and takes no credit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyMessage {
+    pub source: u32,
+    pub destination: u32,
+    pub data: ByteBuf,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,8 +103,12 @@ pub enum WorkerMessage {
     RunUpdate(Box<RunUpdate>),
     /// A standby has compiled the run.
     Prepared(RunId),
-    /// The other members can go on without this one, and rebuild nothing.
-    HandedOver(RunEpoch),
+    /// Only from member 0. The epoch has ended at a commit, and the others hold the chains of the
+    /// first `drained_count` leaving members.
+    Stopped {
+        run_epoch: RunEpoch,
+        drained_count: usize,
+    },
     LinkFailed {
         run_epoch: RunEpoch,
         peer: WorkerId,
@@ -153,8 +167,8 @@ pub struct NeighborWait {
 pub struct RunUpdate {
     pub run_epoch: RunEpoch,
     pub ledger: LedgerUpdate,
-    /// Whether the epoch has closed a level that no earlier epoch had closed.
-    pub has_new_level: bool,
+    /// Whether the epoch has completed work that no earlier epoch had completed.
+    pub has_advanced: bool,
     pub progress: Progress,
     pub levels: Vec<LevelTiming>,
 }
@@ -199,8 +213,11 @@ pub enum LeaderMessage {
         worker_count: u32,
     },
     Directive(Box<Directive>),
-    /// Asks a member to move its shards to the others.
-    HandOver(RunEpoch),
+    /// To every member; see [`Participant::request_stop`](fleetcheck_engine::Participant::request_stop).
+    StopAfterCommit {
+        run_epoch: RunEpoch,
+        leaving_members: Vec<u32>,
+    },
     /// Answers a part of a large message, or stands for one.
     Keepalive,
 }

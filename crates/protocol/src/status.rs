@@ -206,6 +206,16 @@ pub enum EvictionCause {
     WidthLimit,
 }
 
+impl EvictionCause {
+    /// Whether the worker has vanished, as opposed to a decision of the leader.
+    pub(crate) fn is_loss(self) -> bool {
+        matches!(
+            self,
+            Self::ConnectionClosed | Self::HeartbeatTimeout | Self::Shutdown
+        )
+    }
+}
+
 impl LiveStatus {
     /// Returns the progress of `run`, if it has workers and one of them has reported any.
     pub fn get_progress(&self, run: RunId) -> Option<&Progress> {

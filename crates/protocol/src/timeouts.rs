@@ -9,7 +9,7 @@ pub struct Timeouts {
     pub heartbeat_interval: Duration,
     /// Silence after which either side closes a session with the leader.
     pub session: Duration,
-    /// Silence after which a worker may have failed together with one whose session has timed out.
+    /// Silence after which a worker may have failed together with one that has been evicted.
     pub overdue: Duration,
     /// Silence after which a member reports a link. Longer than `session`, so that the leader
     /// evicts a paused node before its neighbors report it.
@@ -29,8 +29,7 @@ impl Timeouts {
         Self {
             heartbeat_interval,
             session,
-            overdue: (session - 2 * heartbeat_interval)
-                .max(heartbeat_interval + Duration::from_secs(1)),
+            overdue: heartbeat_interval + Duration::from_millis(500),
             link: session + heartbeat_interval + Duration::from_secs(1),
             ledger_interval: 4 * heartbeat_interval,
             debounce: Duration::from_millis(40) + Duration::from_micros(250) * worker_count,
@@ -50,7 +49,7 @@ pub struct StallFreeClock {
 
 impl StallFreeClock {
     /// The clock advances by at most this much per reading. Drivers read it more often.
-    const MAX_STEP: Duration = Duration::from_secs(1);
+    const MAX_STEP: Duration = Duration::from_millis(500);
 
     /// Returns the time that corresponds to `monotonic_time`.
     pub fn read_time(&mut self, monotonic_time: Duration) -> Duration {

@@ -22,8 +22,6 @@ struct Harness {
     ended_runs: BTreeSet<RunId>,
     /// What each `Hello` reports.
     held_runs: BTreeMap<RunId, Option<RunEpoch>>,
-    /// What each heartbeat reports for run 1, unless it is 0.
-    disk_bytes: u64,
 }
 
 fn create_id(node: NodeId) -> WorkerId {
@@ -53,7 +51,6 @@ impl Harness {
             epochs: BTreeMap::new(),
             ended_runs: BTreeSet::new(),
             held_runs: BTreeMap::new(),
-            disk_bytes: 0,
         };
         harness.set_worker_count(worker_count);
         (0..connected_count).for_each(|node| harness.connect_node(node));
@@ -104,23 +101,11 @@ impl Harness {
         for _ in 0..10 * seconds {
             self.now += Duration::from_millis(100);
             for node in self.connected.clone() {
-                let sample = (self.disk_bytes > 0).then(|| RunMetrics {
-                    run_epoch: RunEpoch {
-                        run: 1,
-                        checksum: 0,
-                        epoch: self.epochs[&1].0,
-                    },
-                    metrics: WorkerMetrics {
-                        disk_bytes: self.disk_bytes,
-                        ..WorkerMetrics::default()
-                    },
-                    waits: Vec::new(),
-                });
                 let heartbeat = Heartbeat {
                     sent_at: self.now,
                     cpu_time: self.now,
                     round_trip_time: Duration::ZERO,
-                    runs: sample.into_iter().collect(),
+                    runs: Vec::new(),
                 };
                 self.send_message(node, WorkerMessage::Heartbeat(heartbeat.into()));
             }
@@ -157,8 +142,21 @@ impl Harness {
                 };
                 (self.scheduler).handle_log_change(self.now, vec![record], &[]);
             }
-            SchedulerOutput::Send(worker, LeaderMessage::HandOver(run_epoch)) => {
-                self.send_message(worker.node, WorkerMessage::HandedOver(run_epoch));
+            SchedulerOutput::Send(
+                worker,
+                LeaderMessage::StopAfterCommit {
+                    run_epoch,
+                    leaving_members,
+                },
+            ) => {
+                let drained_count = leaving_members.len();
+                self.send_message(
+                    worker.node,
+                    WorkerMessage::Stopped {
+                        run_epoch,
+                        drained_count,
+                    },
+                );
             }
             SchedulerOutput::Propose(LogProposal::EndRun { run_epoch, .. }) => {
                 self.ended_runs.insert(run_epoch.run);
@@ -596,19 +594,28 @@ fn each_repetition_has_an_event_with_its_cause() {
     );
 }
 
-/// The harness reports no new level, so the recovery never ends.
+/// The harness reports no new work, so the recovery never ends.
 #[test]
-fn a_recovery_near_the_disk_limit_admits_replacements_once() {
-    for (disk_bytes, expected) in [(100, &[0, 1][..]), (700, &[0, 1, 2])] {
-        let mut harness = Harness::new(4, 3, 1);
-        harness.disk_bytes = disk_bytes;
-        (harness.scheduler).handle_session_closed(harness.now, create_id(2));
-        for node in [2, 3] {
-            harness.advance_seconds(1);
-            harness.connect_node(node);
-            harness.advance_seconds(1);
-            harness.assert_members(1, expected);
-        }
+fn workers_join_during_a_recovery() {
+    let mut harness = Harness::new(4, 3, 1);
+    (harness.scheduler).handle_session_closed(harness.now, create_id(2));
+    for (node, expected) in [(2, &[0, 1, 2][..]), (3, &[0, 1, 2, 3])] {
+        harness.advance_seconds(1);
+        harness.connect_node(node);
+        harness.advance_seconds(1);
+        harness.assert_members(1, expected);
+    }
+}
+
+#[test]
+fn a_worker_that_has_served_for_a_minute_returns_without_a_backoff() {
+    let mut harness = Harness::new(2, 2, 1);
+    for _ in 0..5 {
+        harness.advance_seconds(60);
+        (harness.scheduler).handle_session_closed(harness.now, create_id(1));
+        harness.connect_node(1);
+        harness.advance_seconds(1);
+        harness.assert_members(1, &[0, 1]);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use fleetcheck_engine::{
@@ -61,7 +61,8 @@ pub struct Simulation {
     member: Mutex<Member>,
     /// All walks of all members as of the last round, and the least finding so far.
     outcome: Mutex<(WalkStatistics, Option<Finding>)>,
-    is_leaving: AtomicBool,
+    /// The number of leaving members. Walks need no commit, so any round can be the last of an epoch.
+    stop_request: Mutex<Option<usize>>,
 }
 
 impl Simulation {
@@ -88,7 +89,7 @@ impl Simulation {
             memory_lease: resources.memory_lease,
             member: Mutex::new(member),
             outcome: Mutex::new((statistics, None)),
-            is_leaving: AtomicBool::new(false),
+            stop_request: Mutex::default(),
         }
     }
 
@@ -196,7 +197,7 @@ impl Participant for Simulation {
         (member.index, member.epoch_start) = (index, Instant::now());
         (member.assignment, member.results) = Default::default();
         (member.walkers.iter_mut()).for_each(|walker| walker.batch = None);
-        self.is_leaving.store(false, Relaxed);
+        *self.stop_request.lock() = None;
         self.stop.set_aborted(false);
         Ok(())
     }
@@ -205,8 +206,12 @@ impl Participant for Simulation {
         self.stop.set_aborted(true);
     }
 
-    fn request_handover(&self) {
-        self.is_leaving.store(true, Relaxed);
+    fn request_stop(&self, leaving_members: &[u32]) {
+        *self.stop_request.lock() = Some(leaving_members.len());
+    }
+
+    fn get_drained_count(&self) -> Option<usize> {
+        *self.stop_request.lock()
     }
 
     fn run_round(&self, _: &dyn Outbox) -> Result<(), EngineError> {
@@ -304,7 +309,6 @@ impl Participant for Simulation {
         Progress {
             phase: "simulating".to_owned(),
             memory_bytes: measure_anonymous_bytes(),
-            is_handed_over: self.is_leaving.load(Relaxed),
             ..Progress::default()
         }
     }

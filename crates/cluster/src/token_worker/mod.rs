@@ -6,7 +6,6 @@ use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use fleetcheck_engine::MemoryPool;
@@ -26,9 +25,6 @@ use crate::session_messages::TOKEN_WORKER_IDS;
 use crate::token::Token;
 use crate::worker::{WorkerContext, WorkerHandle};
 
-/// The time for a hand-over after SIGTERM. Pods and preemptible machines get a notice of 30 s.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(20);
-
 pub struct TokenWorkerOptions {
     pub token: Token,
     pub build_id: &'static str,
@@ -41,7 +37,7 @@ pub struct TokenWorkerOptions {
     pub memory_limit: u64,
 }
 
-/// Dropping it ends the worker without a hand-over.
+/// Dropping it ends the worker without a drain.
 pub struct TokenWorker {
     worker: Arc<WorkerHandle>,
     locator: LeaderLocator,
@@ -93,14 +89,9 @@ impl TokenWorker {
         }
     }
 
-    /// Returns once the worker has handed its shards over, or cannot.
+    /// Returns once the worker is drained, or cannot be.
     pub async fn leave_cluster(&self) {
-        match timeout(HANDOVER_TIMEOUT, self.worker.leave_cluster()).await {
-            Ok(()) => tracing::info!("left the cluster"),
-            Err(_) => tracing::warn!(
-                "the hand-over took over {HANDOVER_TIMEOUT:?}; other workers rebuild the states"
-            ),
-        }
+        self.worker.leave_cluster().await;
     }
 }
 
@@ -109,7 +100,7 @@ impl TokenWorker {
 #[error("cannot start the worker")]
 pub struct StartFailure;
 
-/// Returns `Ok` once the worker has left after SIGTERM or SIGINT. A second signal ends the hand-over.
+/// Returns `Ok` once the worker has left after SIGTERM or SIGINT. A second signal ends the drain.
 pub fn run_token_worker(options: TokenWorkerOptions) -> Result<()> {
     let memory_pool = MemoryPool::new(options.memory_limit);
     let runtime = create_runtime(options.thread_count, memory_pool.clone())?;

@@ -1,7 +1,7 @@
-//! The threads that execute the worker's tasks, one per run.
+//! The threads that execute the worker's tasks. Each run has one that computes, and one for its copies.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fleetcheck_engine::{EngineError, Outbox};
 use fleetcheck_job::MODEL_STACK_BYTES;
@@ -16,12 +16,15 @@ use crate::RunId;
 /// Lets the network threads preempt computation, so that a busy node still forwards batches and
 /// sends heartbeats. The engine's threads inherit it.
 const COMPUTE_NICE_INCREMENT: i32 = 5;
+/// A release waits for an idle copy task for at most this long.
+const COPY_WAIT_TIME: Duration = Duration::from_millis(100);
 
 /// What the threads of one run wait for.
 #[derive(Default)]
 pub(super) struct Signals {
     pub task_available: Condvar,
     pub credit_available: Condvar,
+    pub copy_task_available: Condvar,
 }
 
 /// The thread ends when the run is released, which returns its cached memory too.
@@ -38,17 +41,20 @@ pub(super) fn spawn_compute_thread(
     Ok(signals)
 }
 
-fn execute_tasks(driver: &Arc<Driver>, run: RunId, signals: &Signals) {
+fn execute_tasks(driver: &Arc<Driver>, run: RunId, signals: &Arc<Signals>) {
     if let Err(error) = rustix::process::nice(COMPUTE_NICE_INCREMENT) {
         tracing::warn!(%error, "cannot lower the priority of the compute thread");
     }
     let (timeline, _span) = (Timeline::new(), enter_run_span(run));
-    let mut state = driver.state.lock();
-    while state
-        .machine
-        .iterate_active_runs()
-        .any(|active| active == run)
-    {
+    let (mut state, mut has_copy_thread) = (driver.state.lock(), false);
+    while state.machine.iterate_active_runs().any(|it| it == run) {
+        if !has_copy_thread && state.machine.has_copy_task(run) {
+            let (driver, signals) = (driver.clone(), signals.clone());
+            let builder = std::thread::Builder::new().name("copies".into());
+            has_copy_thread = (builder.spawn(move || execute_copy_tasks(&driver, run, &signals)))
+                .inspect_err(|error| tracing::warn!(%error, "cannot start a copy thread yet"))
+                .is_ok();
+        }
         let Some(task) =
             driver.handle_input_locked(&mut state, |state, now| state.machine.poll_task(now, run))
         else {
@@ -82,6 +88,22 @@ fn execute_tasks(driver: &Arc<Driver>, run: RunId, signals: &Signals) {
         });
     }
     state.threads.remove(&run);
+    signals.copy_task_available.notify_one();
+}
+
+/// Ends with the compute thread that has the same `signals`.
+fn execute_copy_tasks(driver: &Arc<Driver>, run: RunId, signals: &Arc<Signals>) {
+    let (_span, mut state) = (enter_run_span(run), driver.state.lock());
+    while (state.threads.get(&run)).is_some_and(|it| Arc::ptr_eq(it, signals)) {
+        let Some(task) = state.machine.poll_copy_task(run) else {
+            signals.copy_task_available.wait(&mut state);
+            continue;
+        };
+        let result = parking_lot::MutexGuard::unlocked(&mut state, || task.execute(COPY_WAIT_TIME));
+        driver.handle_input_locked(&mut state, |state, now| {
+            state.machine.complete_copy_task(now, run, result)
+        });
+    }
 }
 
 struct BlockingOutbox<'a> {

@@ -33,6 +33,8 @@ use crate::net::{MessageSender, Stream};
 use crate::session_messages::LogStatus;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
+/// The time for a drain after SIGTERM. Pods and preemptible machines get a notice of 30 s.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(25);
 
 /// A handle of the node's worker.
 pub struct WorkerHandle(Arc<Driver>);
@@ -106,13 +108,18 @@ impl WorkerHandle {
         self.0.log_status.subscribe()
     }
 
-    /// Tells the leader that this process is about to exit, and returns once the session has ended.
+    /// Tells the leader that this process is about to exit, and returns once it is drained, or cannot be.
     pub async fn leave_cluster(&self) {
         let mut log_status = self.watch_log_status();
         if let Some(session) = &self.0.state.lock().session {
             session.send_message(WorkerMessage::Leaving);
         }
-        _ = log_status.wait_for(Option::is_none).await;
+        match tokio::time::timeout(DRAIN_TIMEOUT, log_status.wait_for(Option::is_none)).await {
+            Ok(_) => tracing::info!("left the cluster"),
+            Err(_) => tracing::warn!(
+                "the drain took over {DRAIN_TIMEOUT:?}; other workers repeat what was not copied"
+            ),
+        }
     }
 
     /// Takes over a connection that another worker opened.
@@ -160,6 +167,9 @@ impl Driver {
         for (&run, signals) in &state.threads {
             if state.machine.has_task(run) {
                 signals.task_available.notify_one();
+            }
+            if state.machine.has_copy_task(run) {
+                signals.copy_task_available.notify_one();
             }
             if !state.machine.is_send_blocked(run) {
                 signals.credit_available.notify_all();

@@ -57,7 +57,7 @@ pub fn run_node(role: Role, arguments: &NodeArguments) -> Result<ExitStatus> {
         true => error.context(create_error().to_string()),
         false => error.context(create_error()),
     })?;
-    Err(node.run())
+    node.run().map(|()| ExitStatus::Success)
 }
 
 fn create_options(

@@ -6,6 +6,12 @@ use crate::status::EvictionCause;
 
 pub const MAX_BACKOFF: Duration = Duration::from_secs(600);
 
+/// Returns the time after which a member has contributed more than its loss costs. That stalls all
+/// `member_count` members for about 2 s.
+pub fn compute_min_service_time(member_count: usize) -> Duration {
+    Duration::from_secs((2 * member_count as u64).max(60))
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Backoff {
     /// `None` before the first eviction.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::proposals::LogProposal;
 use super::registry::WorkerRegistry;
+use super::suspicion::Suspicion;
 use super::turnover::Turnover;
 use crate::message::{Directive, LeaderMessage, Role, WorkerId};
 use crate::status::{Event, EventKind};
@@ -29,6 +30,7 @@ pub struct SchedulerContext {
     pub has_quorum: bool,
     pub quorum_changed_at: Duration,
     pub registry: WorkerRegistry,
+    pub suspicion: Suspicion,
     pub turnover: Turnover,
     /// The size of the largest epoch that the log held when this leader was elected.
     pub logged_member_count: u32,

@@ -5,11 +5,8 @@
 
 use std::time::Duration;
 
-use super::backoff::MAX_BACKOFF;
+use super::backoff::{MAX_BACKOFF, compute_min_service_time};
 use super::registry::Entry;
-
-/// A replacement that is lost within this time of reaching the minimum age counts as a crash loop.
-const MIN_SERVICE_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct CrashLoops {
@@ -19,10 +16,10 @@ pub struct CrashLoops {
 
 impl CrashLoops {
     /// Records the loss of a member that was a token worker with a session since `connected_at`.
-    pub fn record_loss(&mut self, connected_at: Duration, now: Duration) {
+    pub fn record_loss(&mut self, connected_at: Duration, member_count: usize, now: Duration) {
         let is_replacement = connected_at >= *self.first_loss_at.get_or_insert(now);
         let session_age = now - connected_at;
-        if session_age >= self.min_session_age + MIN_SERVICE_TIME {
+        if session_age >= self.min_session_age + compute_min_service_time(member_count) {
             self.min_session_age /= 2;
         } else if is_replacement {
             self.min_session_age = (2 * session_age).clamp(self.min_session_age, MAX_BACKOFF);

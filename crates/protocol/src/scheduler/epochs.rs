@@ -28,6 +28,15 @@ pub enum Phase {
     },
 }
 
+/// The leader's request that an epoch end at its next commit.
+pub struct StopRequest {
+    pub sent_at: Duration,
+    /// In the order of the requests.
+    pub leaving_members: Vec<u32>,
+    /// `Some` once the epoch has stopped.
+    pub drained_count: Option<usize>,
+}
+
 pub struct Epochs {
     pub phase: Phase,
     /// The epoch that the workers are in. It may be ahead of the log.
@@ -41,12 +50,11 @@ pub struct Epochs {
     pub survivors: BTreeSet<WorkerId>,
     /// The committed ledger, followed by entries that are not committed yet.
     pub ledger: Vec<LedgerEntry>,
-    /// When the previous epoch ended, until the current one closes a new level.
+    /// When the previous epoch ended, until the current one completes new work.
     pub recovering_since: Option<Duration>,
     /// Whether a failure has caused that, and not only a change of the size.
     pub has_failed: bool,
-    /// Whether workers have joined since the last failure. Each join starts the recovery again.
-    pub has_replacements: bool,
+    pub stop: Option<StopRequest>,
     /// Whether the next epoch need not wait for lost members to return.
     pub has_waited_for_members: bool,
     pub outcome: Option<Outcome>,
@@ -71,7 +79,7 @@ impl Epochs {
             ledger,
             recovering_since: None,
             has_failed: false,
-            has_replacements: false,
+            stop: None,
             has_waited_for_members: false,
             outcome: None,
             link_failures: LinkFailures::default(),
@@ -94,7 +102,7 @@ impl Epochs {
     pub fn enter_epoch(&mut self, epoch: Epoch, members: Vec<WorkerId>, now: Duration) {
         (self.phase, self.has_waited_for_members) = (Phase::Running, false);
         self.run_epoch.epoch = epoch;
-        self.started_at = now;
+        (self.started_at, self.stop) = (now, None);
         self.survivors = members.iter().copied().collect();
         self.members = members;
         self.stragglers = StragglerDetector::new(now);
@@ -117,7 +125,7 @@ impl Epochs {
             } => (failed_at, restart_at),
             _ => (now, now),
         };
-        (self.has_failed, self.has_replacements) = (true, false);
+        self.has_failed = true;
         let restart_at = restart_at.max(now + debounce).min(failed_at + MAX_DEBOUNCE);
         self.phase = Phase::Failed {
             failed_at,

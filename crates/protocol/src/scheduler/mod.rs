@@ -24,6 +24,7 @@ mod shares;
 mod small_runs;
 mod status;
 mod stragglers;
+mod suspicion;
 mod time_slicing;
 mod turnover;
 
@@ -150,6 +151,7 @@ impl Scheduler {
         self.context.now = now;
         fallback_workers::update_worker_availability(&mut self.context);
         sessions::close_silent_sessions(&mut self.runs, &mut self.context);
+        sessions::evict_silent_members(&mut self.runs, &mut self.context);
         sessions::release_leaving_workers(&mut self.runs, &mut self.context);
         let entries = self.context.registry.entries.values();
         (self.context.turnover)
@@ -225,7 +227,7 @@ impl Scheduler {
             }
             WorkerMessage::Keepalive => {
                 if let Some(entry) = self.context.registry.find_connected(worker) {
-                    entry.last_received_at = now;
+                    (self.context.suspicion).record_message(entry, now);
                     (self.context.outputs)
                         .push(SchedulerOutput::Send(worker, LeaderMessage::Keepalive));
                 }
@@ -240,9 +242,15 @@ impl Scheduler {
                     run.resizing.record_preparation(worker);
                 }
             }
-            WorkerMessage::HandedOver(run_epoch) => {
-                if let Some(run) = find_run(&mut self.runs, run_epoch) {
-                    run.resizing.handed_over.insert(worker);
+            WorkerMessage::Stopped {
+                run_epoch,
+                drained_count,
+            } => {
+                if let Some(run) = find_run(&mut self.runs, run_epoch)
+                    && let Some(stop) = &mut run.epochs.stop
+                {
+                    stop.drained_count = Some(drained_count);
+                    self.reconcile_runs(vec![run_epoch.run]);
                 }
             }
             WorkerMessage::LinkFailed {
@@ -315,7 +323,7 @@ impl Scheduler {
         {
             *tail = Some(previous);
         }
-        if let Some(since) = (run.epochs.recovering_since).take_if(|_| update.has_new_level)
+        if let Some(since) = (run.epochs.recovering_since).take_if(|_| update.has_advanced)
             && std::mem::take(&mut run.epochs.has_failed)
         {
             let duration = self.context.now - since;

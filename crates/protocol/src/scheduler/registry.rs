@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::backoff::Backoff;
+use super::backoff::{Backoff, compute_min_service_time};
 use crate::message::{Hello, WorkerId};
 use crate::status::{EvictionCause, WorkerMetrics};
 use crate::{NodeId, Timeouts};
@@ -18,6 +18,8 @@ pub struct Entry {
     pub metrics: WorkerMetrics,
     pub is_connected: bool,
     pub is_leaving: bool,
+    /// A run has evicted the worker for its silence, and nothing has arrived since.
+    pub is_suspected: bool,
     pub last_received_at: Duration,
     /// What the last acknowledgment told the worker.
     pub timeouts: Timeouts,
@@ -34,7 +36,15 @@ pub struct Entry {
 impl Entry {
     /// Whether the worker stays, and has been connected without an eviction for as long as its backoff.
     pub fn is_eligible(&self, now: Duration) -> bool {
-        self.is_connected && !self.is_leaving && self.backoff.is_served(self.connected_at, now)
+        self.is_available() && self.backoff.is_served(self.connected_at, now)
+    }
+
+    fn is_available(&self) -> bool {
+        self.is_connected && !self.is_leaving && !self.is_suspected
+    }
+
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        now > self.last_received_at + self.timeouts.overdue
     }
 
     pub fn is_token_worker(&self) -> bool {
@@ -77,6 +87,7 @@ impl WorkerRegistry {
             metrics: WorkerMetrics::default(),
             is_connected: true,
             is_leaving: false,
+            is_suspected: false,
             last_received_at: now,
             timeouts: Timeouts::for_worker_count(0),
             memory_bytes: 0,
@@ -127,7 +138,13 @@ impl WorkerRegistry {
     }
 
     pub fn record_eviction(&mut self, worker: WorkerId, cause: EvictionCause, now: Duration) {
+        let min_service_time = compute_min_service_time(self.entries.len());
         if let Some(entry) = self.entries.get_mut(&worker.node) {
+            // A worker that has served for long does not fail in a loop.
+            let eligible_at = entry.connected_at + entry.backoff.get_duration().unwrap_or_default();
+            if cause.is_loss() && now >= eligible_at + min_service_time {
+                entry.backoff = Backoff::default();
+            }
             entry.backoff.record_eviction(cause, now);
         }
     }
@@ -179,7 +196,7 @@ impl WorkerRegistry {
         if !eligible.is_empty() {
             return eligible;
         }
-        let connected = (self.entries.values()).filter(|it| it.is_connected && !it.is_leaving);
+        let connected = (self.entries.values()).filter(|it| it.is_available());
         connected
             .min_by_key(|entry| entry.backoff.get_duration())
             .map(|entry| entry.hello.peer.id)

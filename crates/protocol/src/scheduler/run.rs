@@ -146,7 +146,12 @@ impl ActiveRun {
             (self.epochs).fail_epoch(context.now, context.get_timeouts().debounce);
             self.status.eviction_count += 1;
             let node = worker.node;
-            (self.exhaustion).record_loss(context.registry.entries[&node].is_token_worker());
+            let entry = &context.registry.entries[&node];
+            self.exhaustion.record_loss(entry.is_token_worker());
+            if entry.is_token_worker() && cause.is_loss() {
+                let member_count = self.epochs.members.len();
+                (self.crash_loops).record_loss(entry.connected_at, member_count, context.now);
+            }
             self.record_event(EventKind::WorkerEvicted { node, cause }, context);
         }
         is_evicted
@@ -185,11 +190,10 @@ impl ActiveRun {
             || self.epochs.survivors.contains(&worker);
         if !is_needed && self.holders.remove(&worker) {
             self.resizing.forget_worker(worker);
-            context.assign_role(
-                worker,
-                self.record.run,
-                Role::Release { keeps_files: false },
-            );
+            // A worker that exits may return with its disk.
+            let keeps_files =
+                (context.registry.find_connected(worker)).is_some_and(|it| it.is_leaving);
+            context.assign_role(worker, self.record.run, Role::Release { keeps_files });
         }
     }
 
@@ -289,10 +293,7 @@ impl ActiveRun {
         let is_quiet = now >= restart_at.max(context.registry.changed_at + timeouts.debounce);
         let has_stable_quorum = now >= context.quorum_changed_at + timeouts.heartbeat_interval;
         // The timeouts of workers that fell silent together expire up to an interval apart.
-        let is_overdue = |worker: &WorkerId| {
-            let entry = &context.registry.entries[&worker.node];
-            now > entry.last_received_at + entry.timeouts.overdue
-        };
+        let is_overdue = |worker: &WorkerId| context.registry.entries[&worker.node].is_overdue(now);
         let is_quiet = is_quiet && !self.epochs.survivors.iter().any(is_overdue);
         let is_ready = has_most_members && is_quiet && has_stable_quorum;
         if !(is_ready || now >= deadline || self.epochs.has_waited_for_members) {
@@ -335,8 +336,7 @@ impl ActiveRun {
         let member_count = members.len();
         (self.member_metrics).retain(|node, _| context.registry.entries.contains_key(node));
         self.holders.extend(workers);
-        self.resizing.leaving.clear();
-        self.resizing.handed_over.clear();
+        self.resizing.restart_timeout();
         self.epochs.enter_epoch(epoch, members, context.now);
         self.count_epoch(EventKind::EpochStarted { member_count }, context);
     }

@@ -68,19 +68,14 @@ pub fn disconnect_worker(
     let Some(entry) = context.registry.find_connected(worker) else {
         return;
     };
-    let (is_token_worker, connected_at) = (entry.is_token_worker(), entry.connected_at);
-    if is_token_worker {
+    let mut is_evicted = entry.is_suspected;
+    if entry.is_token_worker() {
         let is_silent = cause == EvictionCause::HeartbeatTimeout;
         let detection_time = (context.now - entry.last_received_at) * is_silent.into();
         context.turnover.record_loss(detection_time);
     }
-    let mut is_evicted = false;
     for run in runs.values_mut() {
-        let was_member = run.evict_worker(worker, cause, context);
-        if was_member && is_token_worker {
-            run.crash_loops.record_loss(connected_at, context.now);
-        }
-        is_evicted |= was_member;
+        is_evicted |= run.evict_worker(worker, cause, context);
         run.holders.remove(&worker);
     }
     if is_evicted {
@@ -99,28 +94,46 @@ pub fn close_silent_sessions(runs: &mut Runs, context: &mut SchedulerContext) {
     }
 }
 
+/// Continues each run without its silent members, before their sessions time out.
+pub fn evict_silent_members(runs: &mut Runs, context: &mut SchedulerContext) {
+    // After the exploration, a loss repeats more than a piece.
+    let is_exploring =
+        |run: &ActiveRun| run.epochs.outcome.is_none() && !run.status.progress.is_safety_complete;
+    for run in runs.values_mut().filter(|run| is_exploring(run)) {
+        let survivors = &run.epochs.survivors;
+        for worker in (context.suspicion).list_suspects(survivors, &context.registry, context.now) {
+            if run.evict_worker(worker, EvictionCause::HeartbeatTimeout, context) {
+                run.assign_standby(worker, context);
+                if let Some(entry) = context.registry.find_connected(worker) {
+                    entry.is_suspected = true;
+                }
+            }
+        }
+    }
+}
+
 pub fn release_fallback_workers(runs: &mut Runs, context: &mut SchedulerContext) {
     for worker in list_unneeded_fallback_workers(context) {
         close_session(runs, context, worker, EvictionCause::ConnectionClosed);
     }
 }
 
-/// Takes the workers that are about to exit out of their shares, so that they hand over, and closes the
-/// sessions of those that have nothing to hand over, or nobody to hand it to.
+/// Takes the workers that are about to exit out of their shares, so that they are drained, and closes the
+/// sessions of those that are in no epoch, or that no other worker can replace.
 pub fn release_leaving_workers(runs: &mut Runs, context: &mut SchedulerContext) {
     let leaving = (context.registry).list_workers(|entry| entry.is_connected && entry.is_leaving);
     for run in runs.values_mut() {
         (leaving.iter()).for_each(|&worker| run.claim.remove_worker(worker));
     }
     for worker in leaving {
-        let awaits_handover = |run: &ActiveRun| {
+        let is_draining = |run: &ActiveRun| {
             let epochs = &run.epochs;
-            epochs.phase == Phase::Running
+            matches!(epochs.phase, Phase::Running | Phase::Failed { .. })
                 && epochs.outcome.is_none()
                 && epochs.survivors.contains(&worker)
-                && !epochs.survivors.is_disjoint(&run.claim.workers)
+                && !run.claim.workers.is_empty()
         };
-        if !runs.values().any(awaits_handover) {
+        if !runs.values().any(is_draining) {
             close_session(runs, context, worker, EvictionCause::Shutdown);
         }
     }
@@ -141,7 +154,8 @@ pub fn receive_heartbeat(
         worker_count,
     };
     (context.outputs).push(SchedulerOutput::Send(worker, acknowledgment));
-    (entry.last_received_at, entry.metrics.cpu_time) = (now, heartbeat.cpu_time);
+    context.suspicion.record_message(entry, now);
+    entry.metrics.cpu_time = heartbeat.cpu_time;
     entry.metrics.round_trip_time = heartbeat.round_trip_time;
     entry.timeouts = Timeouts::for_worker_count(worker_count);
     (entry.memory_bytes, entry.disk_bytes) = (0, 0);

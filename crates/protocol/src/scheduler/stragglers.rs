@@ -18,10 +18,10 @@ use crate::status::WorkerMetrics;
 
 /// A window lasts this many heartbeat intervals.
 const WINDOW_HEARTBEAT_COUNT: u32 = 3;
-/// A member may waste this share of the time for ever. A smaller share reduces its debt.
+/// A member may waste this share of the time for ever. A smaller share reduces its debt, twice as fast.
 const TOLERATED_SHARE: f64 = 0.1;
 /// The debt that a member may have beyond the cost of its eviction, so that a stall evicts nobody.
-const TOLERATED_SECONDS: f64 = 4.0;
+const TOLERATED_SECONDS: f64 = 3.0;
 /// A member that computes for less than this share of the time spends its CPU time on random walks.
 const MIN_COMPUTE_SHARE: f64 = 0.05;
 /// Round-trip times below this are never slow.
@@ -118,7 +118,8 @@ impl StragglerDetector {
         let mut stragglers = Vec::new();
         for (worker, wasted_share) in self.measure_wasted_shares() {
             let debt = self.debts.entry(worker).or_default();
-            *debt = (*debt + (wasted_share - TOLERATED_SHARE) * seconds).max(0.0);
+            let change = (wasted_share - TOLERATED_SHARE) * seconds;
+            *debt = (*debt + change.min(2.0 * change)).max(0.0);
             let owned_share = count_states(&self.samples[&worker]) / state_count.max(1.0);
             let repeated_seconds =
                 forecast.estimate_repeated_seconds(owned_share * (1.0 - wasted_share));

@@ -23,11 +23,12 @@ pub struct Links {
     links: Vec<Link>,
 }
 
-/// Returns the bytes of batches and chunks in `items`.
+/// Returns the bytes of batches, chunks and copies in `items`.
 fn count_payload_bytes(items: &[Item]) -> u64 {
     let sizes = items.iter().map(|item| match item {
         Item::Batch(batch) => batch.data.len() as u64,
         Item::StealReply { chunk: Some(chunk) } => chunk.len() as u64,
+        Item::Copy(message) => message.data.len() as u64,
         _ => 0,
     });
     sizes.sum()

@@ -1,5 +1,6 @@
 //! One worker's rounds in one epoch.
 
+mod copies;
 mod stealing;
 
 use std::time::Duration;
@@ -30,8 +31,10 @@ pub struct EpochMember {
     pub has_begun: bool,
     /// Once set, the member only keeps its links alive until the leader ends the run.
     pub outcome: Option<Outcome>,
-    /// The leader has asked this member to hand its shards over.
-    pub is_leaving: bool,
+    /// The leaving members of the leader's last request to stop.
+    pub stop_request: Option<Vec<u32>>,
+    /// `Some` from the round that has stopped the epoch until the leader is told.
+    pub drained_count: Option<usize>,
     neighbors: Vec<Neighbor>,
     router: BatchRouter,
     barrier: Barrier,
@@ -71,7 +74,8 @@ impl EpochMember {
             reporter: (member == 0).then(|| Reporter::new(ledger, member_count, effects.now)),
             has_begun: false,
             outcome: None,
-            is_leaving: false,
+            stop_request: None,
+            drained_count: None,
             router: BatchRouter::new(grid, member, &neighbors, assignment.packet_bytes),
             barrier: Barrier::new(grid.get_stage_count(), &neighbors),
             next_step: Some(RoundStep::BeginEpoch {
@@ -142,7 +146,11 @@ impl EpochMember {
             StepResult::IdleWorkDone { has_more } => self.has_idle_work |= has_more,
             StepResult::Idle => self.start_stealing(),
             StepResult::Report(report) => self.enter_barrier(report, effects.metrics.compute_time),
-            StepResult::Advanced(advance, progress) => {
+            StepResult::Advanced {
+                advance,
+                progress,
+                drained_count,
+            } => {
                 if let Some((reporter, progress)) = self.reporter.as_mut().zip(progress) {
                     reporter.record_round(self.last_round_cost, *progress, effects.now);
                 }
@@ -151,7 +159,8 @@ impl EpochMember {
                         if let Some(reporter) = &mut self.reporter {
                             reporter.record_levels(&update)?;
                         }
-                        Some(RoundStep::RunRound)
+                        self.drained_count = drained_count.filter(|_| self.reporter.is_some());
+                        drained_count.is_none().then_some(RoundStep::RunRound)
                     }
                     Advance::Finished(summary) => self
                         .reporter
@@ -239,7 +248,7 @@ impl EpochMember {
         effects: &mut Effects,
     ) -> Result<(), EngineError> {
         for (link, item) in std::mem::take(&mut self.inbox) {
-            self.process_item(link, item, participant)?;
+            self.process_item(link, item, participant, effects)?;
         }
         self.answer_steal_requests(participant, effects);
         self.send_steal_requests(effects);
@@ -272,8 +281,10 @@ impl EpochMember {
         link: usize,
         item: Item,
         participant: &dyn Participant,
+        effects: &mut Effects,
     ) -> Result<(), EngineError> {
         match item {
+            Item::Copy(message) => self.route_copy(message, participant, effects)?,
             Item::Batch(batch) => {
                 self.check_round(batch.round)?;
                 check_destination(batch.destination as usize, &self.assignment)?;
@@ -332,6 +343,6 @@ fn check_destination(destination: usize, assignment: &Assignment) -> Result<(), 
         return Ok(());
     }
     Err(EngineError::Internal(format!(
-        "a batch is addressed to member {destination} of {member_count}"
+        "a message names member {destination} of {member_count}"
     )))
 }

@@ -15,11 +15,13 @@ mod waits;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use fleetcheck_engine::EngineError;
+
 pub use self::effects::{BatchRefusal, WorkerOutput};
 use self::member::EpochMember;
 use self::session::Session;
 use self::slot::RunSlot;
-pub use self::task::{Backend, Search, Task, TaskResult};
+pub use self::task::{Backend, CopyTask, Search, Task, TaskResult};
 use crate::message::{
     Directive, Envelope, Heartbeat, Hello, LeaderMessage, LinkFailure, Peer, Role, RunEpoch,
     WorkerId, WorkerMessage,
@@ -122,7 +124,6 @@ impl WorkerMachine {
                 silent_peers.extend(member.links.check_links(&mut slot.effects));
             }
             slot.make_progress();
-            slot.poll_handover();
         }
         // Runs share a link.
         for peer in silent_peers {
@@ -136,9 +137,11 @@ impl WorkerMachine {
         self.advance_time(now);
         let worker_counts = (self.iterate_members()).map(|member| member.assignment.worker_count);
         self.session = Some(Session::new(worker_counts.max().unwrap_or(0), now));
-        // A new leader must not adopt an epoch of whose hand-over it does not know.
-        let get_epoch =
-            |slot: &RunSlot| Some(slot.member.as_ref().filter(|it| !it.is_leaving)?.run_epoch);
+        // A new leader must not adopt an epoch that may stop.
+        let get_epoch = |slot: &RunSlot| {
+            let member = slot.member.as_ref()?;
+            member.stop_request.is_none().then_some(member.run_epoch)
+        };
         let runs = (self.slots.iter()).map(|(&run, slot)| (run, get_epoch(slot)));
         let hello = Hello {
             runs: runs.collect(),
@@ -189,9 +192,12 @@ impl WorkerMachine {
                 session.round_trip_time = now.saturating_sub(sent_at);
             }
             LeaderMessage::Keepalive => {}
-            LeaderMessage::HandOver(run_epoch) => {
+            LeaderMessage::StopAfterCommit {
+                run_epoch,
+                leaving_members,
+            } => {
                 if let Some(slot) = self.slots.get_mut(&run_epoch.run) {
-                    slot.start_handover(run_epoch);
+                    slot.request_stop(run_epoch, leaving_members);
                 }
             }
             LeaderMessage::Directive(directive) if !directive.is_valid() => self.close_session(),
@@ -275,6 +281,26 @@ impl WorkerMachine {
         if slot.is_vacant() {
             self.slots.remove(&run);
         }
+    }
+
+    /// Whether [`Self::poll_copy_task`] would return a task.
+    pub fn has_copy_task(&self, run: RunId) -> bool {
+        self.slots.get(&run).is_some_and(RunSlot::has_copy_task)
+    }
+
+    pub fn poll_copy_task(&mut self, run: RunId) -> Option<CopyTask> {
+        self.slots.get_mut(&run)?.take_copy_task()
+    }
+
+    pub fn complete_copy_task(
+        &mut self,
+        now: Duration,
+        run: RunId,
+        result: Result<(), EngineError>,
+    ) {
+        self.advance_time(now);
+        let slot = (self.slots.get_mut(&run)).expect("a slot outlives its copy task");
+        slot.complete_copy_task(result);
     }
 
     fn iterate_members(&self) -> impl Iterator<Item = &EpochMember> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fleetcheck_engine::{EngineError, LedgerEntry, LedgerUpdate, Progress, is_in_unlogged_page};
+use fleetcheck_engine::{EngineError, LedgerEntry, LedgerUpdate, Progress};
 
 use crate::ledger::{copy_ledger_suffix, extend_ledger};
 use crate::message::{RoundCost, RunEpoch, RunUpdate};
@@ -14,13 +14,11 @@ pub struct Reporter {
     ledger: Vec<LedgerEntry>,
     /// Levels of `ledger` that the leader of the current session has.
     sent_level_count: usize,
-    /// The length of `ledger` after round 0, in which the members pool what they have.
-    inherited_level_count: Option<usize>,
-    /// The depth after round 0.
+    /// The depth after round 0, in which the members pool what they have.
     inherited_depth: Option<u32>,
-    /// The depth after the last round, if it exceeds `inherited_depth`.
-    new_depth: Option<u32>,
-    round_count: u64,
+    /// Whether the running round is neither round 0 nor a replay.
+    is_round_new: bool,
+    has_advanced: bool,
     levels: Vec<LevelTiming>,
     pub started_at: Duration,
     round_started_at: Duration,
@@ -32,10 +30,9 @@ impl Reporter {
             member_count,
             ledger: ledger.to_vec(),
             sent_level_count: ledger.len(),
-            inherited_level_count: None,
             inherited_depth: None,
-            new_depth: None,
-            round_count: 0,
+            is_round_new: false,
+            has_advanced: false,
             levels: Vec::new(),
             started_at: now,
             round_started_at: now,
@@ -43,14 +40,12 @@ impl Reporter {
     }
 
     pub fn record_levels(&mut self, update: &LedgerUpdate) -> Result<(), EngineError> {
-        extend_ledger(&mut self.ledger, update).map_err(EngineError::Internal)?;
-        self.inherited_level_count.get_or_insert(self.ledger.len());
-        Ok(())
+        extend_ledger(&mut self.ledger, update).map_err(EngineError::Internal)
     }
 
     pub fn record_round(&mut self, cost: RoundCost, progress: Progress, now: Duration) {
-        let inherited_depth = *self.inherited_depth.get_or_insert(progress.depth);
-        self.new_depth = (progress.depth > inherited_depth).then_some(progress.depth);
+        self.inherited_depth.get_or_insert(progress.depth);
+        self.has_advanced |= std::mem::replace(&mut self.is_round_new, !progress.is_replaying);
         let timing = LevelTiming {
             phase: progress.phase,
             depth: progress.depth,
@@ -60,7 +55,6 @@ impl Reporter {
             mean_compute_time: Duration::from_micros(cost.total_compute_micros) / self.member_count,
             batch_bytes: cost.batch_bytes,
         };
-        self.round_count += 1;
         append_level_timing(&mut self.levels, timing);
     }
 
@@ -79,17 +73,12 @@ impl Reporter {
             Some(tail)
         });
         let first_level = std::mem::replace(&mut self.sent_level_count, self.ledger.len());
-        // A simulation has no ledger, and has recovered with the first round after its inventory.
-        let is_simulating =
-            self.ledger.is_empty() && self.round_count > 1 && !progress.is_replaying;
+        self.has_advanced |= !progress.is_replaying
+            && (self.inherited_depth).is_some_and(|depth| progress.depth > depth);
         RunUpdate {
             run_epoch,
             ledger: copy_ledger_suffix(&self.ledger, first_level),
-            has_new_level: is_simulating
-                || (self.new_depth).is_some_and(|depth| is_in_unlogged_page(&self.ledger, depth))
-                || self
-                    .inherited_level_count
-                    .is_some_and(|count| self.ledger.len() > count),
+            has_advanced: self.has_advanced,
             progress,
             levels: std::mem::take(&mut self.levels),
         }
@@ -100,36 +89,22 @@ impl Reporter {
 mod tests {
     use super::*;
 
-    /// Returns `has_new_level` after rounds that end at `depths` and add no entry to the log.
-    fn list_new_level_flags(logged_count: usize, depths: [u32; 3]) -> [bool; 3] {
-        let ledger = vec![LedgerEntry::Level(Default::default()); logged_count];
-        let mut reporter = Reporter::new(&ledger, 2, Duration::ZERO);
-        depths.map(|depth| {
+    #[test]
+    fn an_epoch_has_advanced_after_its_first_round_that_is_no_replay() {
+        let mut reporter = Reporter::new(&[], 2, Duration::ZERO);
+        let flags = [true, true, false, false].map(|is_replaying| {
             let progress = Progress {
-                depth,
+                is_replaying,
                 ..Progress::default()
             };
             reporter.record_round(RoundCost::default(), progress.clone(), Duration::ZERO);
-            let empty_update = copy_ledger_suffix(&ledger, logged_count);
-            reporter.record_levels(&empty_update).unwrap();
             let run_epoch = RunEpoch {
                 run: 1,
                 checksum: 0,
                 epoch: 1,
             };
-            reporter.take_update(run_epoch, progress).has_new_level
-        })
-    }
-
-    #[test]
-    fn a_level_is_new_before_its_page_is_logged() {
-        let flags = list_new_level_flags(32_768, [32_800, 32_800, 32_801]);
-        assert_eq!(flags, [false, false, true]);
-    }
-
-    #[test]
-    fn a_recomputed_level_of_the_log_is_not_new() {
-        let flags = list_new_level_flags(32_768, [0, 32_767, 32_768]);
-        assert_eq!(flags, [false, false, true]);
+            reporter.take_update(run_epoch, progress).has_advanced
+        });
+        assert_eq!(flags, [false, false, false, true]);
     }
 }

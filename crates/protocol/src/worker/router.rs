@@ -96,15 +96,18 @@ impl BatchRouter {
         self.channels[link].unacknowledged_bytes >= WINDOW_PACKETS * self.packet_bytes
     }
 
+    /// Returns the link of the next hop to `destination`, unless that is this member.
+    pub fn find_link(&self, destination: u32) -> Option<usize> {
+        let hop = self.grid.find_next_hop(self.member, destination)?;
+        let link = (self.channels).binary_search_by_key(&hop, |channel| channel.neighbor.member);
+        Some(link.expect("the next hop is a neighbor"))
+    }
+
     /// Queues `batch` for its next hop, or returns it if this member is its destination.
     pub fn route_batch(&mut self, batch: RoutedBatch) -> Option<RoutedBatch> {
-        let Some(hop) = self.grid.find_next_hop(self.member, batch.destination) else {
+        let Some(link) = self.find_link(batch.destination) else {
             return Some(batch);
         };
-        let link = self
-            .channels
-            .binary_search_by_key(&hop, |channel| channel.neighbor.member)
-            .expect("the next hop is a neighbor");
         let (channel, cost) = (&mut self.channels[link], compute_batch_cost(&batch));
         channel.queued_bytes += cost;
         self.stages[channel.neighbor.stage].bytes += cost;

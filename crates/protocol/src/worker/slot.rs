@@ -7,7 +7,7 @@ use fleetcheck_engine::{CancellationToken, EngineError, Participant, Progress, c
 
 use super::effects::{BatchRefusal, Effects};
 use super::member::EpochMember;
-use super::task::{Search, Work, WorkResult};
+use super::task::{CopyTask, Search, StepResult, Work, WorkResult};
 use crate::message::{Outcome, Role, RunEpoch, RunMetrics, WorkerMessage};
 use crate::{Epoch, RunId};
 
@@ -27,6 +27,7 @@ pub struct RunSlot {
     pending_release: Option<bool>,
     has_files: bool,
     is_task_running: bool,
+    is_copy_task_running: bool,
     is_releasing: bool,
 }
 
@@ -88,7 +89,7 @@ impl RunSlot {
 
     /// Whether nothing of the run remains on this worker.
     pub fn is_vacant(&self) -> bool {
-        self.spec.is_none() && !self.has_files && !self.is_task_running && !self.has_task(true)
+        !self.has_files && !self.is_active()
     }
 
     pub fn is_releasing(&self) -> bool {
@@ -105,7 +106,8 @@ impl RunSlot {
         let has_step = |member: &EpochMember| member.outcome.is_none() && member.has_step();
         !self.is_task_running
             && match &self.search {
-                _ if self.pending_release.is_some() => true,
+                // The search must be dropped before its files are removed or opened again.
+                _ if self.pending_release.is_some() => !self.is_copy_task_running,
                 None => may_prepare && self.spec.is_some(),
                 Some(_) => self.member.as_ref().is_some_and(has_step),
             }
@@ -150,12 +152,16 @@ impl RunSlot {
             // After `reset_epochs`, the epoch of an obsolete search may be that of the new member.
             WorkResult::Stepped(..) if self.pending_release.is_some() => {}
             WorkResult::Stepped(run_epoch, result) => {
+                let has_begun = matches!(result, Ok(StepResult::EpochBegun));
                 if let Some(member) = find_member(&mut self.member, run_epoch) {
                     match result.and_then(|result| member.complete_step(result, &self.effects)) {
-                        Ok(None) => {}
+                        Ok(None) => self.report_stop(),
                         Ok(Some(outcome)) => self.end_run(outcome),
                         Err(error) => self.end_run(error.into()),
                     }
+                }
+                if has_begun {
+                    self.forward_stop_request();
                 }
             }
         }
@@ -213,21 +219,65 @@ impl RunSlot {
         }
     }
 
-    pub fn start_handover(&mut self, run_epoch: RunEpoch) {
-        if let Some(member) = find_member(&mut self.member, run_epoch) {
-            member.is_leaving = true;
-            self.poll_handover();
+    /// Whether [`Self::take_copy_task`] would return a task.
+    pub fn has_copy_task(&self) -> bool {
+        let is_copying = |member: &EpochMember| {
+            member.outcome.is_none() && member.assignment.grid.get_member_count() > 1
+        };
+        !self.is_copy_task_running
+            && self.pending_release.is_none()
+            && self.member.as_ref().is_some_and(is_copying)
+            && (self.get_participant()).is_some_and(|it| it.get_copy_stream().is_some())
+    }
+
+    pub fn take_copy_task(&mut self) -> Option<CopyTask> {
+        let search = self.search.clone().filter(|_| self.has_copy_task())?.ok()?;
+        self.is_copy_task_running = true;
+        Some(CopyTask(search))
+    }
+
+    pub fn complete_copy_task(&mut self, mut result: Result<(), EngineError>) {
+        self.is_copy_task_running = false;
+        if self.pending_release.is_some() {
+            return;
+        }
+        if let (Some(member), Some(Ok(search))) = (&mut self.member, &self.search)
+            && member.has_begun
+        {
+            result = result
+                .and_then(|()| member.send_copies(search.get_participant(), &mut self.effects));
+        }
+        if let Err(error) = result {
+            self.end_run(error.into());
         }
     }
 
-    /// Passes the leader's request on once the epoch has begun, and reports its completion.
-    pub fn poll_handover(&mut self) {
-        let member = self.member.as_ref().filter(|member| member.is_leaving);
-        if let Some((member, participant)) = member.zip(self.get_participant()) {
-            participant.request_handover();
-            if participant.get_progress().is_handed_over {
-                (self.effects).send_to_leader(WorkerMessage::HandedOver(member.run_epoch));
-            }
+    pub fn request_stop(&mut self, run_epoch: RunEpoch, leaving_members: Vec<u32>) {
+        if let Some(member) = find_member(&mut self.member, run_epoch) {
+            member.stop_request = Some(leaving_members);
+            self.forward_stop_request();
+        }
+    }
+
+    /// Passes the leader's request on, once the epoch has begun.
+    fn forward_stop_request(&self) {
+        let request = self.member.as_ref().and_then(|it| it.stop_request.as_ref());
+        if let Some((leaving_members, participant)) = request.zip(self.get_participant()) {
+            participant.request_stop(leaving_members);
+        }
+    }
+
+    /// Tells the leader if the last round has stopped the epoch.
+    fn report_stop(&mut self) {
+        if let Some(member) = &mut self.member
+            && let Some(drained_count) = member.drained_count.take()
+        {
+            let run_epoch = member.run_epoch;
+            self.report_update();
+            self.effects.send_to_leader(WorkerMessage::Stopped {
+                run_epoch,
+                drained_count,
+            });
         }
     }
 

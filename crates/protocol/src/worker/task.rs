@@ -1,6 +1,7 @@
 //! The computations that a worker hands to its compute thread.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use fleetcheck_engine::{
     Advance, CancellationToken, EngineError, LedgerEntry, Outbox, Participant, Progress, Summary,
@@ -59,7 +60,11 @@ pub(super) enum StepResult {
         has_more: bool,
     },
     Report(Vec<u8>),
-    Advanced(Advance, Option<Box<Progress>>),
+    Advanced {
+        advance: Advance,
+        progress: Option<Box<Progress>>,
+        drained_count: Option<usize>,
+    },
     Encoded(Outcome),
 }
 
@@ -166,6 +171,18 @@ impl Task {
     }
 }
 
+/// The disk work of a run's copies. A worker has at most one per run at a time, beside its [`Task`].
+pub struct CopyTask(pub(super) Arc<dyn Search>);
+
+impl CopyTask {
+    /// Waits up to `timeout` if there is nothing to do. Pass the result to
+    /// [`WorkerMachine::complete_copy_task`](super::WorkerMachine::complete_copy_task).
+    pub fn execute(self, timeout: Duration) -> Result<(), EngineError> {
+        let stream = self.0.get_participant().get_copy_stream();
+        catch_panic(|| Ok(stream.map_or((), |stream| stream.run_work(timeout))))
+    }
+}
+
 fn execute_step(
     step: RoundStep,
     search: &dyn Search,
@@ -202,10 +219,11 @@ fn execute_step(
             needs_progress,
         } => {
             let advance = participant.advance_round(&merged_report)?;
-            StepResult::Advanced(
+            StepResult::Advanced {
                 advance,
-                needs_progress.then(|| participant.get_progress().into()),
-            )
+                progress: needs_progress.then(|| participant.get_progress().into()),
+                drained_count: participant.get_drained_count(),
+            }
         }
         RoundStep::EncodeResult(summary) => {
             StepResult::Encoded(match search.encode_result(*summary) {

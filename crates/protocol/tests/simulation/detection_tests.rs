@@ -12,11 +12,19 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// Runs about a minute of work on `worker_count` workers, with faults at the given seconds.
 fn run_with_faults(worker_count: usize, faults: impl IntoIterator<Item = (u32, Fault)>) -> World {
+    let faults = faults.into_iter();
+    run_with_timed_faults(
+        worker_count,
+        faults.map(|(time, fault)| (SECOND * time, fault)),
+    )
+}
+
+fn run_with_timed_faults(
+    worker_count: usize,
+    faults: impl IntoIterator<Item = (Duration, Fault)>,
+) -> World {
     let workload = SyntheticWorkload::new(200, 3 * worker_count as u64);
-    let faults = faults
-        .into_iter()
-        .map(|(time, fault)| (SECOND * time, fault))
-        .collect();
+    let faults = faults.into_iter().collect();
     let world = World::run_scenario(Scenario {
         unit_time: SECOND / 10,
         faults,
@@ -71,11 +79,34 @@ fn a_paused_worker_is_evicted_and_rejoins() {
         world.list_evictions(),
         [(0, EvictionCause::HeartbeatTimeout)]
     );
-    assert!(find_second_epoch_time(&world) < 14 * SECOND);
+    assert!(find_second_epoch_time(&world) < SECOND * 117 / 10);
     assert_eq!(
         (world.count_epochs(), world.runs[&1].record.members.len()),
         (3, 6)
     );
+}
+
+#[test]
+fn a_worker_that_stalls_repeatedly_is_suspected_once() {
+    let (host, duration) = (2, 2 * SECOND);
+    let pauses = (1..6).map(|index| (10 * index, Fault::Pause { host, duration }));
+    let world = run_with_faults(6, pauses);
+    assert_eq!(
+        world.list_evictions(),
+        [(2, EvictionCause::HeartbeatTimeout)]
+    );
+    assert_eq!(
+        (world.count_epochs(), world.runs[&1].record.members.len()),
+        (3, 6)
+    );
+}
+
+#[test]
+fn a_leader_whose_links_stall_suspects_nobody() {
+    let partitions = create_partitions((0..6).collect(), (6..6 + COORDINATOR_COUNT).collect());
+    let faults = (partitions.into_iter())
+        .flat_map(|it| [(10, Fault::Partition(it.clone())), (12, Fault::Heal(it))]);
+    assert_eq!(run_with_faults(6, faults).count_epochs(), 1);
 }
 
 #[test]
@@ -152,14 +183,16 @@ fn a_link_that_closes_once_evicts_nobody() {
 #[test]
 fn a_lost_ledger_update_closes_the_session() {
     let [outgoing, incoming] = create_partitions([0].into(), (6..6 + COORDINATOR_COUNT).collect());
+    // The leader would suspect a member that is silent for longer.
     let faults = [
-        (10, Fault::Partition(outgoing.clone())),
-        (10, Fault::Partition(incoming.clone())),
-        (11, Fault::ResetSession { host: 0 }),
-        (12, Fault::Heal(outgoing)),
-        (13, Fault::Heal(incoming)),
+        (10_000, Fault::Partition(outgoing.clone())),
+        (10_000, Fault::Partition(incoming.clone())),
+        (10_550, Fault::ResetSession { host: 0 }),
+        (10_600, Fault::Heal(outgoing)),
+        (11_200, Fault::Heal(incoming)),
     ];
-    let evictions = run_with_faults(6, faults).list_evictions();
+    let faults = faults.map(|(time, fault)| (Duration::from_millis(time), fault));
+    let evictions = run_with_timed_faults(6, faults).list_evictions();
     assert_eq!(evictions, [(0, EvictionCause::ConnectionClosed)]);
 }
 
@@ -196,7 +229,9 @@ fn a_very_slow_worker_is_evicted() {
                 },
             )],
         );
-        assert_eq!(world.list_evictions()[0], (4, EvictionCause::Straggler));
+        // The onset of the latency looks like silence.
+        let index = usize::from(!extra_latency.is_zero());
+        assert_eq!(world.list_evictions()[index], (4, EvictionCause::Straggler));
     }
 }
 

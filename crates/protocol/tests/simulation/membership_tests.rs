@@ -157,8 +157,9 @@ fn a_worker_that_returns_joins_only_if_it_adds_more_than_it_costs() {
     for (worker_count, memory_bytes, return_time, is_admitted) in [
         (6, 0, 20, true),
         (6, 0, 77, false),
-        (60, 0, 20, false),
-        (60, 1, 20, true),
+        (60, 0, 20, true),
+        (60, 0, 62, false),
+        (60, 1, 62, true),
     ] {
         let workload = SyntheticWorkload {
             memory_bytes,
@@ -221,7 +222,7 @@ fn a_worker_that_is_late_in_one_long_level_is_not_evicted() {
 
 #[test]
 fn a_slow_worker_is_evicted_only_while_enough_work_remains() {
-    for (slowdown_time, eviction_count) in [(5, 1), (57, 0)] {
+    for (slowdown_time, eviction_count) in [(5, 1), (64, 0)] {
         let world = run_workload(
             12,
             create_workload(12, 0.1),
@@ -232,12 +233,12 @@ fn a_slow_worker_is_evicted_only_while_enough_work_remains() {
 }
 
 #[test]
-fn a_silent_loss_among_600_workers_costs_about_five_seconds() {
+fn a_silent_loss_among_600_workers_costs_about_two_seconds() {
     let world = run_workload(
         600,
         SyntheticWorkload::new(12, 60_000),
         [(5, create_silent_loss(77))],
     );
     assert_eq!(world.list_evictions().len(), 1);
-    assert!(world.list_epoch_times()[1] < 10 * SECOND + SECOND / 5);
+    assert!(world.list_epoch_times()[1] < 7 * SECOND + SECOND / 2);
 }

@@ -1,7 +1,7 @@
 //! Drives one worker: its connections, its timer and its compute threads.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -18,6 +18,9 @@ use rand_chacha::ChaCha8Rng;
 use crate::faults::{DiskFault, Fault, PlantedFault};
 use crate::network::{Endpoint, Frame, Host, get_host};
 use crate::world::{Event, World};
+
+/// The copy thread of a worker runs at least this often.
+const COPY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What the workers of a scenario search.
 pub trait Workload {
@@ -70,6 +73,8 @@ pub struct Process {
     pub is_leaving: bool,
     searches: RefCell<BTreeMap<RunId, Arc<dyn SimulatedSearch>>>,
     tasks: BTreeMap<RunId, RunningTask>,
+    /// The runs for which an [`Event::Copy`] is scheduled.
+    copying_runs: BTreeSet<RunId>,
     next_tick_at: Duration,
     cpu_time: Duration,
     busy_until: Duration,
@@ -157,6 +162,7 @@ impl World {
             is_leaving: false,
             searches: RefCell::default(),
             tasks: BTreeMap::new(),
+            copying_runs: BTreeSet::new(),
             next_tick_at: self.now,
             cpu_time: Duration::ZERO,
             busy_until: Duration::ZERO,
@@ -181,6 +187,11 @@ impl World {
         input(self, &mut process, now);
         for run in Vec::from_iter(process.machine.iterate_active_runs()) {
             self.start_task(&mut process, run, now);
+            if process.machine.has_copy_task(run) && process.copying_runs.insert(run) {
+                let delay = COPY_INTERVAL.mul_f64(self.random.random())
+                    + self.hosts[host].extra_disk_latency;
+                self.schedule_event(delay, Event::Copy(worker, run));
+            }
         }
         for output in process.machine.take_outputs() {
             self.execute_output(&mut process, output);
@@ -336,6 +347,15 @@ impl World {
         process.cpu_time += duration / factor.max(1);
         process.busy_until = process.busy_until.max(self.now + duration);
         self.schedule_event(duration, Event::ContinueTask(process.id, run));
+    }
+
+    pub fn execute_copy_task(&mut self, worker: WorkerId, run: RunId) {
+        self.drive_process(worker, |_, process, now| {
+            if let Some(task) = process.machine.poll_copy_task(run) {
+                (process.machine).complete_copy_task(now, run, task.execute(Duration::ZERO));
+            }
+            process.copying_runs.remove(&run);
+        });
     }
 
     /// Sends the task's batches as credit allows, then expands a deferred chunk or completes it.

@@ -108,6 +108,9 @@ impl Workload for SyntheticWorkload {
     }
 }
 
+/// What has been received, and the least request to stop.
+type Report = (CountChecksum, Option<usize>);
+
 #[derive(Default)]
 struct State {
     member: u64,
@@ -119,7 +122,9 @@ struct State {
     /// The batches of the previous, the current and the next round.
     received: [CountChecksum; 3],
     work_units: u32,
-    is_leaving: bool,
+    /// The number of leaving members.
+    stop_request: Option<usize>,
+    drained_count: Option<usize>,
 }
 
 struct SyntheticSearch {
@@ -211,8 +216,12 @@ impl Participant for SyntheticSearch {
         Ok(())
     }
 
-    fn request_handover(&self) {
-        self.state.lock().unwrap().is_leaving = true;
+    fn request_stop(&self, leaving_members: &[u32]) {
+        self.state.lock().unwrap().stop_request = Some(leaving_members.len());
+    }
+
+    fn get_drained_count(&self) -> Option<usize> {
+        self.state.lock().unwrap().drained_count
     }
 
     fn is_stealing_enabled(&self) -> bool {
@@ -239,15 +248,21 @@ impl Participant for SyntheticSearch {
     }
 
     fn take_report(&self) -> Vec<u8> {
-        encode_message(&self.state.lock().unwrap().received[0])
+        let state = self.state.lock().unwrap();
+        encode_message(&(state.received[0], state.stop_request))
     }
 
     fn merge_reports(&self, reports: &[Vec<u8>]) -> Result<Vec<u8>, EngineError> {
-        let mut sum = CountChecksum::default();
+        let (mut sum, mut stop_requests) = (CountChecksum::default(), Vec::new());
         for report in reports {
-            add_count_checksum(&mut sum, decode_value(report)?);
+            let (received, stop_request): Report = decode_value(report)?;
+            add_count_checksum(&mut sum, received);
+            stop_requests.push(stop_request);
         }
-        Ok(encode_message(&sum))
+        Ok(encode_message(&(
+            sum,
+            stop_requests.into_iter().min().flatten(),
+        )))
     }
 
     fn advance_round(&self, merged_report: &[u8]) -> Result<Advance, EngineError> {
@@ -262,7 +277,8 @@ impl Participant for SyntheticSearch {
         if round == 0 {
             return Ok(Advance::Continue(LedgerUpdate::default()));
         }
-        let received: CountChecksum = decode_value(merged_report)?;
+        let received;
+        (received, state.drained_count) = decode_value::<Report>(merged_report)?;
         if received != self.workload.compute_count_checksum(level - 1) {
             return Err(EngineError::Internal(format!(
                 "level {} does not balance",
@@ -290,7 +306,6 @@ impl Participant for SyntheticSearch {
             memory_bytes: workload.memory_bytes,
             phase: "exploring".into(),
             depth: (state.first_level + state.round) as u32,
-            is_handed_over: state.is_leaving,
             ..Progress::default()
         }
     }

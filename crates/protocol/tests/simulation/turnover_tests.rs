@@ -181,7 +181,7 @@ fn failure_detection_is_fast_again_after_most_workers_have_left() {
     });
     assert_eq!(
         Vec::from_iter(timeouts.map(|(time, _)| time.as_secs())),
-        [33]
+        [31]
     );
     assert_eq!(get_status(&mut world).workers.len(), 9);
 }

@@ -93,6 +93,7 @@ pub enum Event {
     /// Ignored unless the time is the worker's `next_tick_at`.
     WorkerTick(WorkerId, Duration),
     ContinueTask(WorkerId, RunId),
+    Copy(WorkerId, RunId),
     Submit(RunId),
     LeaderTick {
         term: u64,
@@ -111,6 +112,8 @@ pub struct HostState {
     /// Computation takes `1 + extra_compute_factor` times as long.
     pub extra_compute_factor: u32,
     pub extra_latency: Duration,
+    /// Delays each copy task.
+    pub extra_disk_latency: Duration,
 }
 
 pub struct World {
@@ -245,7 +248,9 @@ impl World {
     fn handle_event(&mut self, event: Event) {
         let host = match event {
             Event::Deliver((_, receiver)) => Some(self.find_host(receiver)),
-            Event::WorkerTick(worker, _) | Event::ContinueTask(worker, _) => Some(get_host(worker)),
+            Event::WorkerTick(worker, _)
+            | Event::ContinueTask(worker, _)
+            | Event::Copy(worker, _) => Some(get_host(worker)),
             Event::LeaderTick { term } | Event::Commit { term, .. } => {
                 Some(self.find_leader_host(term))
             }
@@ -261,6 +266,7 @@ impl World {
             Event::Deliver(channel) => self.deliver_frame(channel),
             Event::WorkerTick(worker, time) => self.tick_process(worker, time),
             Event::ContinueTask(worker, run) => self.continue_task(worker, run),
+            Event::Copy(worker, run) => self.execute_copy_task(worker, run),
             Event::Submit(id) => {
                 let run = &self.scenario.other_runs[id as usize - 2];
                 self.submit_run(id, run.submitter, run.options);

@@ -1,16 +1,23 @@
 //! Changes the number of a run's members.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::ActiveRun;
 use crate::message::{LeaderMessage, WorkerId};
 use crate::scheduler::context::{SchedulerContext, SchedulerOutput};
-use crate::scheduler::resizing::Resizing;
+use crate::scheduler::epochs::StopRequest;
 use crate::scheduler::turnover::TURNOVER_WINDOW;
 use crate::status::{EventKind, EvictionCause};
 
 /// A run whose members use more of their memory or disk space takes every worker that it can get.
 const MAX_RESOURCE_USE: f64 = 0.5;
+/// A join that cannot wait for a commit aborts the round after this share of the epoch's age, or
+/// after `MAX_STOP_TIMEOUT`. Some phases commit nothing for minutes.
+const STOP_TIMEOUT_SHARE: f64 = 0.25;
+const MAX_STOP_TIMEOUT: Duration = Duration::from_secs(5);
+/// This many newcomers for each member repeat a round faster than the members complete it.
+const ABORTING_GROWTH: usize = 3;
 
 impl ActiveRun {
     /// A run that needs the memory or the disks of its workers keeps them, whatever their turnover costs.
@@ -27,7 +34,7 @@ impl ActiveRun {
     }
 
     /// A run normally narrows by not replacing its losses. One that they have kept from any progress
-    /// cannot hand over either, so it drops members, and recomputes their states.
+    /// cannot drain them either, so it drops members, and recomputes their states.
     pub(super) fn enforce_max_width(&mut self, context: &mut SchedulerContext) {
         let is_starved =
             (self.epochs.recovering_since).is_some_and(|it| context.now >= it + TURNOVER_WINDOW);
@@ -49,7 +56,7 @@ impl ActiveRun {
         disk_use.max(context.registry.compute_memory_use(worker))
     }
 
-    /// Adds the workers that the run was allotted, and lets the others hand over.
+    /// Adds the workers that the run was allotted, and drains the others. Both happen at a commit.
     pub(super) fn resize_run(&mut self, context: &mut SchedulerContext) {
         let (now, member_count) = (context.now, self.epochs.members.len());
         let epoch_age = now - self.epochs.started_at;
@@ -64,41 +71,65 @@ impl ActiveRun {
         );
         let newcomers = &self.claim.workers - &self.epochs.survivors;
         (newcomers.iter()).for_each(|&worker| self.request_compilation(worker, context));
-        if self.epochs.recovering_since.is_some() {
-            // The survivors may have no room for the lost states. One join per failure cannot starve the recovery.
-            if is_short_of_space && self.epochs.has_failed && !self.epochs.has_replacements {
-                let joiners = self.resizing.take_replacements(&newcomers, now);
-                if !joiners.is_empty() {
-                    self.epochs.has_replacements = true;
-                    self.start_epoch(&self.epochs.survivors | &joiners, context);
-                }
-            }
-            return;
-        }
-        let forecast = self.create_forecast(now);
-        let is_useful = |count| is_short_of_space || forecast.is_join_profitable(count);
-        let joiners =
-            (self.resizing).take_joiners(&newcomers, member_count, is_useful, epoch_age, now);
-        let Resizing {
-            leaving,
-            handed_over,
-            ..
-        } = &mut self.resizing;
-        let is_handover_complete = !leaving.is_empty() && leaving == handed_over;
-        if !joiners.is_empty() || is_handover_complete {
-            let leavers = match is_handover_complete {
-                true => &*leaving - &self.claim.workers,
-                false => BTreeSet::new(),
-            };
+        if let Some(stop) = &self.epochs.stop
+            && let Some(drained_count) = stop.drained_count
+        {
+            let drained = stop.leaving_members.iter().take(drained_count);
+            let drained = BTreeSet::from_iter(drained.map(|&it| self.epochs.members[it as usize]));
+            let leavers = &drained - &self.claim.workers;
+            let joiners = self.resizing.list_prepared_workers(&newcomers);
+            // A member that has not been asked to leave always remains.
             self.start_epoch(&(&self.epochs.survivors - &leavers) | &joiners, context);
             (leavers.into_iter()).for_each(|worker| self.release_standby(worker, context));
-        } else if leaving.is_empty() && !self.epochs.survivors.is_disjoint(&self.claim.workers) {
-            *leaving = &self.epochs.survivors - &self.claim.workers;
-            let message = LeaderMessage::HandOver(self.epochs.run_epoch);
-            let requests = leaving
-                .iter()
-                .map(|&worker| SchedulerOutput::Send(worker, message.clone()));
-            context.outputs.extend(requests);
+            return;
         }
+        let joiners = self.resizing.list_ready_workers(&newcomers, now);
+        let mut leaving_members =
+            (self.epochs.stop.as_ref()).map_or_else(Vec::new, |stop| stop.leaving_members.clone());
+        let requested_count = leaving_members.len();
+        for (member, worker) in (0..).zip(&self.epochs.members) {
+            if !self.claim.workers.contains(worker) && !leaving_members.contains(&member) {
+                leaving_members.push(member);
+            }
+        }
+        let needs_joiners = is_short_of_space || leaving_members.len() == member_count;
+        if leaving_members.len() == member_count {
+            leaving_members.truncate(requested_count);
+        }
+        let (forecast, is_doubling) = (self.create_forecast(now), joiners.len() >= member_count);
+        let is_join_due = !joiners.is_empty()
+            && (needs_joiners || forecast.is_join_profitable(joiners.len()))
+            && (is_doubling || epoch_age >= forecast.get_min_join_interval());
+        let timeout = epoch_age.mul_f64(STOP_TIMEOUT_SHARE).min(MAX_STOP_TIMEOUT);
+        let has_timed_out =
+            (self.epochs.stop.as_ref()).is_some_and(|it| now >= it.sent_at + timeout);
+        let may_abort = joiners.len() >= ABORTING_GROWTH * member_count
+            || has_timed_out && (is_doubling || needs_joiners);
+        if is_join_due && may_abort {
+            self.start_epoch(&self.epochs.survivors | &joiners, context);
+        } else if leaving_members.len() > requested_count
+            || is_join_due && self.epochs.stop.is_none()
+        {
+            self.request_stop(leaving_members, context);
+        }
+    }
+
+    fn request_stop(&mut self, leaving_members: Vec<u32>, context: &mut SchedulerContext) {
+        let message = LeaderMessage::StopAfterCommit {
+            run_epoch: self.epochs.run_epoch,
+            leaving_members: leaving_members.clone(),
+        };
+        let members = self.epochs.members.iter();
+        (context.outputs)
+            .extend(members.map(|&worker| SchedulerOutput::Send(worker, message.clone())));
+        self.epochs.stop = Some(StopRequest {
+            sent_at: self
+                .epochs
+                .stop
+                .as_ref()
+                .map_or(context.now, |it| it.sent_at),
+            leaving_members,
+            drained_count: None,
+        });
     }
 }

@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 
 use crate::error::{Interruption, describe_error};
 use crate::planner::MemberPlanner;
+use crate::replication::Replication;
 use crate::search::Search;
+use crate::search::holders::Location;
 use crate::search::ledger::{Ledger, LoggedLedger};
 use crate::search::progress::{describe_coverage, describe_progress};
 use crate::search::report::{Report, StepResult};
@@ -45,6 +47,8 @@ pub struct Driver {
     /// The strategy and the shardings whose chains the member has kept.
     retained: Option<(Arc<Strategy>, Sharding, Option<Sharding>)>,
     pub search: Search,
+    pub replication: Replication,
+    location: Location,
     logged: LoggedLedger,
     member: u32,
     pub round: u64,
@@ -86,6 +90,8 @@ impl Driver {
             executor: None,
             retained: None,
             search,
+            replication: Replication::new(storage),
+            location: Location::default(),
             logged: LoggedLedger::default(),
             member: 0,
             round: 0,
@@ -99,6 +105,7 @@ impl Driver {
 
     pub fn begin_epoch(&mut self, member: u32, committed: &[LedgerEntry]) {
         self.planner.cancel_screening();
+        self.replication.begin_epoch(member);
         self.logged = LoggedLedger::new(committed);
         if let Some(strategy) = &self.logged.strategy
             && strategy.fingerprint == self.compiled.fingerprint
@@ -123,6 +130,7 @@ impl Driver {
                 self.planner.cancel_screening();
                 self.executor = None;
                 self.remove_obsolete_chains();
+                self.replication.follow_search(&self.search);
                 self.write_manifest(false);
             }
             Some(member) => {
@@ -156,6 +164,7 @@ impl Driver {
             (self.executor, self.strategy) = (None, strategy);
         }
         self.remove_obsolete_chains();
+        self.replication.follow_search(&self.search);
         let step = &self.search.step;
         let is_save_due =
             self.search.saves.is_due(step) || self.is_always_saving && step.may_save();
@@ -207,7 +216,25 @@ impl Driver {
         crate::breakpoint::wait_at_breakpoint(search, &self.compiled)?;
         report.screening = self.planner.take_screening_report()?.map(Box::new);
         report.busy_micros = start.elapsed().as_micros() as u64;
+        self.report_copies(&mut report);
         Ok(report)
+    }
+
+    /// Adds to `report` what the search needs to know of this member's copies.
+    fn report_copies(&mut self, report: &mut Report) {
+        let (search, replication) = (&self.search, &mut self.replication);
+        if let StepResult::Inventory(inventory) = &mut report.result {
+            inventory.members[0].location = self.location;
+            return;
+        }
+        replication.follow_search(search);
+        let is_timed = !self.compiled.problem.tuning.ignore_speeds;
+        match search.step {
+            RoundStep::Stop if is_timed => replication.wait_until_drained(),
+            RoundStep::Move { .. } => replication.copier.notify_worker(),
+            _ => {}
+        }
+        report.stop = replication.create_stop_report();
     }
 
     pub fn run_chunk(&mut self, chunk: &[u8], outbox: &dyn Outbox) -> Result<(), EngineError> {
@@ -315,8 +342,14 @@ impl Driver {
         let is_committed = report.interruption.is_none()
             && self.search.step.consumes_traffic()
             && !matches!(self.search.step, RoundStep::Liveness(_));
-        let map = Arc::clone(&self.search.map);
+        let (map, is_inventory) = (
+            Arc::clone(&self.search.map),
+            matches!(self.search.step, RoundStep::Inventory) && report.interruption.is_none(),
+        );
         self.search.advance(report, &compiled)?;
+        if is_inventory {
+            self.location.slot = self.search.ring.get_slot(self.member);
+        }
         tracing::trace!(next = ?self.search.step, "closed a round");
         if let Some(executor) = &mut self.executor
             && is_committed

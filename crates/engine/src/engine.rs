@@ -9,18 +9,20 @@ use parking_lot::Mutex;
 use crate::allocator::measure_anonymous_bytes;
 use crate::driver::Driver;
 use crate::error::describe_error;
+use crate::replication::StopRequest;
 use crate::search::report::Report;
 use crate::search::step::RoundStep;
 use crate::space::CompiledProblem;
 use crate::store::Storage;
 use crate::store::batch_store::BatchStore;
 use crate::store::chain_store::ChainStore;
+use crate::store::copies::Copier;
 use crate::store::directory::RunDirectory;
 use crate::store::memory::MemoryBudget;
 use crate::work::stealing::ChunkQueue;
 use crate::{
-    Advance, EngineError, Hook, LedgerEntry, MemoryLease, Outbox, Participant, Problem, Progress,
-    Resources, StealReply,
+    Advance, CopyStream, EngineError, Hook, LedgerEntry, MemoryLease, Outbox, Participant, Problem,
+    Progress, Resources, StealReply,
 };
 
 /// A thread's buffers and its pages in the allocator take about a third of this.
@@ -37,6 +39,8 @@ pub struct Engine {
     chunks: Arc<ChunkQueue>,
     progress: Arc<Mutex<Progress>>,
     is_stealing: AtomicBool,
+    copier: Arc<Copier>,
+    stop_request: StopRequest,
 }
 
 impl Engine {
@@ -75,6 +79,8 @@ impl Engine {
         let driver = Driver::new(&compiled, &resources, &storage, &batches, &chunks);
         Ok(Self {
             progress: Arc::clone(&driver.progress),
+            copier: Arc::clone(&driver.replication.copier),
+            stop_request: Arc::clone(&driver.replication.stop_request),
             driver: Mutex::new(driver),
             compiled,
             memory: Arc::clone(&storage.budget.lease),
@@ -175,10 +181,19 @@ impl Participant for Engine {
         self.compiled.stop.set_aborted(true);
     }
 
-    fn request_stop(&self, _leaving_members: &[u32]) {}
+    fn request_stop(&self, leaving_members: &[u32]) {
+        *self.stop_request.lock() = Some(leaving_members.to_vec());
+    }
 
     fn get_drained_count(&self) -> Option<usize> {
-        None
+        match self.driver.lock().search.step {
+            RoundStep::Stopped(drained_count) => Some(drained_count),
+            _ => None,
+        }
+    }
+
+    fn get_copy_stream(&self) -> Option<&dyn CopyStream> {
+        Some(&*self.copier)
     }
 
     fn run_round(&self, outbox: &dyn Outbox) -> Result<(), EngineError> {

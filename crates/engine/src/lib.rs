@@ -8,6 +8,7 @@
 //! | `search` | Checks the ledger and decides the next round; replicated on every member |
 //! | `strategies` | Creates the space of a plan |
 //! | `planner` | Proposes plans, on a thread of its own |
+//! | `replication` | Tells the copy stream which chains go where |
 //! | `driver`, `engine` | Join them into a [`Participant`] |
 
 mod allocator;
@@ -24,6 +25,7 @@ mod ledger_entry;
 mod memory_pool;
 mod planner;
 mod problem;
+mod replication;
 mod search;
 mod space;
 mod store;

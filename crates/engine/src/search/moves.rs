@@ -43,6 +43,10 @@ impl Moves {
         self.targets.is_empty()
     }
 
+    pub fn has_targets_of(&self, other: &Self) -> bool {
+        self.targets == other.targets
+    }
+
     pub fn get_target(&self, shard_index: usize) -> Option<u32> {
         self.targets.get(&(shard_index as u32)).copied()
     }

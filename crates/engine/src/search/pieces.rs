@@ -141,6 +141,7 @@ pub fn needs_commit(search: &Search, step: LevelStep, problem: &Problem) -> bool
     };
     step.to < WHOLE
         || !step.is_first
+        || search.leaving_count.is_some()
         || !search.moves.is_empty()
         || is_long && search.ledger.sharding.width > 0
 }
@@ -160,7 +161,7 @@ pub struct SaveSchedule {
 impl SaveSchedule {
     /// Whether members save in a round with `step`.
     pub fn is_due(&self, step: &RoundStep) -> bool {
-        (self.is_due || matches!(step, RoundStep::Move { .. })) && step.may_save()
+        (self.is_due || matches!(step, RoundStep::Move { .. } | RoundStep::Stop)) && step.may_save()
     }
 
     /// Records a round with `step`, before which the shards had the position `committed`.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::distribution::DistributionProposal;
 use super::findings::Findings;
+use super::holders::Location;
 use super::ledger::Ledger;
 use super::level_report::LevelReport;
 use super::load::{Costs, Effort};
@@ -19,6 +20,7 @@ use super::placement::{Capacity, ShardPart};
 use super::planning::{PlanReport, PlanningSchedule};
 use super::position::Position;
 use super::shard_map::{ChainId, Sharding};
+use super::stop::StopReport;
 use crate::error::Interruption;
 use crate::{CountChecksum, EngineError, ViolationKind};
 
@@ -58,6 +60,7 @@ pub struct Report {
     pub costs: Costs,
     /// Of the screening that has ended during the round.
     pub screening: Option<Box<PlanReport>>,
+    pub stop: StopReport,
     pub result: StepResult,
 }
 
@@ -92,6 +95,7 @@ impl Report {
         self.new_values.merge(other.new_values);
         self.screening = self.screening.take().or(other.screening);
         self.costs.merge(other.costs);
+        self.stop.merge(other.stop);
         self.sent += other.sent;
         self.received += other.received;
         match (&mut self.result, other.result) {
@@ -131,6 +135,7 @@ pub struct InventoryReport {
 pub struct MemberInventory {
     pub index: u32,
     pub capacity: Capacity,
+    pub location: Location,
     /// The factor by which its speed scaled its share in the last epoch.
     pub speed_factor: f64,
     pub chains: Vec<ChainInventory>,

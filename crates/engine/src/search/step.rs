@@ -23,6 +23,11 @@ pub enum RoundStep {
     Commit {
         previous: LevelStep,
     },
+    /// Save, and wait until other members hold the chains of those that leave. After this round, every
+    /// member has the last commit.
+    Stop,
+    /// The epoch has ended, and so many of the leaving members are drained.
+    Stopped(usize),
     /// Rank the states of `next` on several members.
     Rank {
         next: LevelStep,
@@ -126,6 +131,7 @@ impl RoundStep {
         matches!(
             self,
             Self::Move { attempt: 0, .. }
+                | Self::Stop
                 | Self::Level(_)
                 | Self::Audit
                 | Self::Liveness(_)
@@ -148,6 +154,7 @@ impl RoundStep {
         match self {
             Self::Level(step) if !step.is_replay => "level",
             Self::Commit { .. } => "commit",
+            Self::Stop => "stop",
             Self::Rank { .. } => "ranking",
             Self::Inventory | Self::Seed => "starting",
             _ => self.get_phase(),
@@ -158,7 +165,7 @@ impl RoundStep {
     pub fn get_phase(&self) -> &'static str {
         match self {
             _ if self.get_piece().is_some_and(|step| step.is_replay) => "rebuilding",
-            Self::Inventory | Self::Seed => "exploring",
+            Self::Inventory | Self::Seed | Self::Stop | Self::Stopped(_) => "exploring",
             Self::Level(_) | Self::Commit { .. } | Self::Rank { .. } => "exploring",
             Self::Plan { .. } | Self::Sample { .. } | Self::Distribute { .. } => "planning",
             Self::MeasureShards(_) | Self::Move { .. } | Self::Transfer | Self::Install => {

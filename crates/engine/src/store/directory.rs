@@ -66,6 +66,11 @@ impl RunDirectory {
         self.get_used_bytes() <= self.limit / 2
     }
 
+    /// Copies beyond the first two leave room for those.
+    pub fn has_room_for_spare_copies(&self) -> bool {
+        self.get_used_bytes() <= self.limit / 4
+    }
+
     /// Creates the directory again if `operation` does not find it. The lost files show when they are read.
     pub fn run_in_directory<T>(&self, operation: impl Fn() -> io::Result<T>) -> io::Result<T> {
         match operation() {

@@ -8,6 +8,7 @@ pub mod chain_store;
 pub mod checkpoint;
 mod chunk_index;
 pub mod copied_run;
+pub mod copies;
 pub mod directory;
 pub mod history;
 pub mod inbox;

@@ -294,6 +294,7 @@ impl<S: StateSpace> ShardExecutor<S> {
             members: vec![MemberInventory {
                 index: input.member,
                 capacity: self.capacity,
+                location: Default::default(),
                 speed_factor: self.speed_factor,
                 chains: self.shards.list_chains(),
                 fingerprint: self.shards.space.get_compiled().fingerprint,

@@ -78,6 +78,7 @@ pub fn run_step<S: StateSpace>(
             }
             StepResult::Level(report)
         }
+        RoundStep::Stop | RoundStep::Stopped(_) => StepResult::None,
         RoundStep::Commit { previous } => {
             round.visit_shards(|state, shard| {
                 let mut states = shard.states.lock();

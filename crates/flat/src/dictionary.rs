@@ -181,6 +181,15 @@ impl Dictionary {
         }
     }
 
+    /// Appends the words of the value of each of `ids` to `values`, from the last to the first.
+    pub fn append_reversed_values(&self, ids: &[u32], values: &mut Vec<u64>) {
+        let (table, length) = (self.table.load(), self.masks.len());
+        for &id in ids {
+            let words = &table.values[id as usize * length..][..length];
+            values.extend(words.iter().rev().map(|word| word.load(Relaxed)));
+        }
+    }
+
     /// Sets `scratch.ids` to the id of the value in each of the concatenated `states`, and adds
     /// its linear hash to `totals`.
     pub fn intern_values(

@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use fleetcheck_model::iterate_bits;
+
 use crate::Rows;
 use crate::hash::hash_words;
 use crate::processor::prefetch_element;
@@ -20,11 +22,14 @@ pub struct LeastRows<const RANK_LENGTH: usize> {
     max_rank: Option<[u64; RANK_LENGTH]>,
     /// The index and the hash of each row of a batch that is in use.
     candidates: Vec<(u32, u64)>,
+    /// The rows at the last call of `take_changed_rows`, and a bit for each that was replaced since.
+    taken_count: usize,
+    replaced_bits: Vec<u64>,
 }
 
 impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
     pub fn get_used_bytes(&self) -> usize {
-        8 * (self.words.capacity() + self.slots.len())
+        8 * (self.words.capacity() + self.slots.len() + self.replaced_bits.len())
             + size_of::<(u32, u64)>() * self.candidates.capacity()
     }
 
@@ -34,6 +39,19 @@ impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
 
     pub fn into_words(self) -> Vec<u64> {
         self.words
+    }
+
+    /// Returns the rows of `stride` words that were added or replaced since the last call.
+    pub fn take_changed_rows(&mut self, stride: usize) -> Vec<u64> {
+        let mut rows = self.words[self.taken_count * stride..].to_vec();
+        for (word_index, bits) in self.replaced_bits.iter_mut().enumerate() {
+            for bit in iterate_bits(std::mem::take(bits)) {
+                rows.extend_from_slice(&self.words[(64 * word_index + bit) * stride..][..stride]);
+            }
+        }
+        self.taken_count = self.words.len() / stride;
+        self.replaced_bits.resize(self.taken_count.div_ceil(64), 0);
+        rows
     }
 
     /// Adds the `rows` with the indexes `new_rows`, which are the first of each absent key. Each other
@@ -96,6 +114,10 @@ impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
                 let least = &mut self.words[get_start(slot)..][..stride];
                 if get_rank(row) < get_rank(least) {
                     least.copy_from_slice(row);
+                    let row_index = slot as u32 as usize - 1;
+                    if row_index < self.taken_count {
+                        self.replaced_bits[row_index / 64] |= 1 << (row_index % 64);
+                    }
                 }
             }
         }

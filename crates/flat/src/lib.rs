@@ -2,7 +2,7 @@
 //!
 //! A [`Codec`] turns a state into a *key* of a few columns: each is a run of bits of the state, or the id
 //! of a run of fields in a dictionary. A [`KeyTable`] is a set of keys, and [`pack_rows`] stores a list
-//! of them. Every operation works on a batch, so that its cache misses overlap.
+//! of them. [`RankedRows`] are sorted states in a form that needs no codec, for files and merges. Every operation works on a batch, so that its cache misses overlap.
 
 mod agreed;
 mod codec;
@@ -15,6 +15,7 @@ mod packed_rows;
 mod partition;
 mod portable;
 mod processor;
+mod ranked;
 mod rows;
 mod sample;
 pub mod slots;
@@ -35,6 +36,7 @@ pub use portable::{read_rows, write_rows};
 #[cfg(feature = "planted-faults")]
 pub use processor::ALLOWS_AVX512;
 pub use processor::{prefetch_element, run_vectorized};
+pub use ranked::{BlockCodec, Merger, RankedRows, RowFormat};
 pub use rows::Rows;
 pub use sample::StateSample;
 pub use summary::CodecSummary;

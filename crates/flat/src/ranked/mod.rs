@@ -1,0 +1,220 @@
+//! Sorted rows that need no codec. See `journal/design/sorted-runs.md`.
+//!
+//! States are ordered as little-endian integers. A state is cut into *columns* of adjacent bits. A column is either
+//! *raw*, or has the sorted list of its values, and then the *code* of a value is its rank in that list. So the codes,
+//! packed into a *key* of one or two words, order the rows as their states do, wherever the cuts are.
+
+mod block;
+mod conversion;
+mod merge;
+mod order;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+
+pub use block::BlockCodec;
+pub use merge::Merger;
+
+use crate::codec::split_at_words;
+use crate::{Codec, Rows, create_mask, get_width};
+
+/// A state with more words is unlikely to fit into a short key, unless each word is ranked.
+const MAX_RAW_WORD_COUNT: usize = 2;
+
+/// The form of rows: a state, and a payload that takes no part in their order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RowFormat {
+    pub word_count: usize,
+    pub payload_length: usize,
+    /// The bits of the ranked columns, ascending and disjoint. The other bits of each word are raw columns.
+    pub ranked_bits: Vec<Range<usize>>,
+}
+
+impl RowFormat {
+    /// Returns the format that converts fastest to and from the keys of `codec`.
+    pub fn new(codec: &Codec, payload_length: usize) -> Self {
+        let word_count = codec.get_word_count();
+        Self {
+            word_count,
+            payload_length,
+            ranked_bits: match codec.is_identity() && word_count > MAX_RAW_WORD_COUNT {
+                true => split_at_words(0..64 * word_count).collect(),
+                false => codec.list_dictionaries().map(|(bits, _)| bits).collect(),
+            },
+        }
+    }
+
+    /// Lists the columns without values, from the most significant.
+    fn list_columns(&self) -> Vec<Column> {
+        let (mut columns, mut end) = (Vec::new(), 0);
+        for bits in &self.ranked_bits {
+            columns.extend(split_at_words(end..bits.start).map(|bits| Column::new(bits, false)));
+            columns.push(Column::new(bits.clone(), true));
+            end = bits.end;
+        }
+        let last_bits = split_at_words(end..64 * self.word_count);
+        columns.extend(last_bits.map(|bits| Column::new(bits, false)));
+        columns.reverse();
+        columns
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Column {
+    bits: Range<usize>,
+    is_ranked: bool,
+    /// Ascending. A value has the words of the state that hold `bits`, from the last to the first.
+    values: Vec<u64>,
+    /// The position of the code in a key.
+    word: usize,
+    shift: u32,
+    width: u32,
+}
+
+impl Column {
+    fn new(bits: Range<usize>, is_ranked: bool) -> Self {
+        Self {
+            bits,
+            is_ranked,
+            values: Vec::new(),
+            word: 0,
+            shift: 0,
+            width: 0,
+        }
+    }
+
+    /// Returns the indexes of the words of a state that hold the column.
+    fn get_words(&self) -> Range<usize> {
+        self.bits.start / 64..self.bits.end.div_ceil(64)
+    }
+
+    fn view_values(&self) -> Rows<&[u64]> {
+        Rows::new(&self.values, self.get_words().len())
+    }
+
+    fn get_value(&self, code: usize) -> &[u64] {
+        let length = self.get_words().len();
+        &self.values[code * length..][..length]
+    }
+
+    fn set_values(&mut self, values: Vec<u64>) {
+        self.values = values;
+        self.width = get_width(self.view_values().get_row_count().saturating_sub(1) as u64);
+    }
+
+    #[inline(always)]
+    fn iterate_codes<'a>(&self, keys: Rows<&'a [u64]>) -> impl Iterator<Item = u64> + use<'a> {
+        let (word, shift, mask) = (self.word, self.shift, create_mask(self.width));
+        (keys.words.chunks_exact(keys.stride)).map(move |key| key[word] >> shift & mask)
+    }
+
+    /// Adds `codes` to `keys`, in which the column is 0.
+    #[inline(always)]
+    fn insert_codes(&self, keys: Rows<&mut [u64]>, codes: impl Iterator<Item = u64>) {
+        let (word, shift) = (self.word, self.shift);
+        for (key, code) in keys.words.chunks_exact_mut(keys.stride).zip(codes) {
+            key[word] |= code << shift;
+        }
+    }
+}
+
+/// Positions `columns` by their widths, and returns the words of a key. No column spans two words.
+fn place_columns(columns: &mut [Column]) -> usize {
+    let (mut word, mut used_width) = (0, 0);
+    for column in &mut *columns {
+        if used_width + column.width > 64 {
+            (word, used_width) = (word + 1, 0);
+        }
+        column.word = word;
+        used_width += column.width;
+    }
+    for columns in columns.chunk_by_mut(|left, right| left.word == right.word) {
+        let mut shift = 0;
+        for column in columns.iter_mut().rev() {
+            // A column without bits may follow a full word.
+            column.shift = shift % 64;
+            shift += column.width;
+        }
+    }
+    word + 1
+}
+
+/// Rows in ascending order of their states.
+#[derive(Clone, Debug)]
+pub struct RankedRows {
+    format: RowFormat,
+    columns: Vec<Column>,
+    key_length: usize,
+    keys: Vec<u64>,
+    payloads: Vec<u64>,
+}
+
+impl RankedRows {
+    /// Creates `row_count` keys of 0, and no payloads. `columns` have their values and widths.
+    fn new(format: RowFormat, mut columns: Vec<Column>, row_count: usize) -> Self {
+        let key_length = place_columns(&mut columns);
+        Self {
+            format,
+            columns,
+            key_length,
+            keys: vec![0; row_count * key_length],
+            payloads: Vec::new(),
+        }
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.keys.len() / self.key_length
+    }
+
+    fn view_keys(&self, range: Range<usize>) -> Rows<&[u64]> {
+        let length = self.key_length;
+        Rows::new(&self.keys[range.start * length..range.end * length], length)
+    }
+
+    fn get_payloads(&self, range: Range<usize>) -> &[u64] {
+        let length = self.format.payload_length;
+        &self.payloads[range.start * length..range.end * length]
+    }
+
+    /// Keeps the rows with `indexes`, in their order.
+    fn select_rows(&mut self, indexes: &[u32]) {
+        for (words, stride) in [
+            (&mut self.keys, self.key_length),
+            (&mut self.payloads, self.format.payload_length),
+        ] {
+            if stride > 0 {
+                Rows::new(&std::mem::take(words)[..], stride).gather_rows(indexes, words);
+            }
+        }
+    }
+
+    /// Writes the state of each row in `range` to the start of a row of `states`, which is 0.
+    fn write_states(&self, range: Range<usize>, states: Rows<&mut [u64]>) {
+        for column in &self.columns {
+            let (codes, words) = (
+                column.iterate_codes(self.view_keys(range.clone())),
+                column.get_words(),
+            );
+            for (state, code) in states.words.chunks_exact_mut(states.stride).zip(codes) {
+                if !column.is_ranked {
+                    state[words.start] |= code << (column.bits.start % 64);
+                    continue;
+                }
+                let values = column.get_value(code as usize).iter().rev();
+                (state[words.clone()].iter_mut().zip(values)).for_each(|(word, it)| *word |= it);
+            }
+        }
+    }
+
+    /// Returns the words of the state of the row `index`, from the last to the first.
+    fn get_reversed_state(&self, index: usize) -> Vec<u64> {
+        let mut state = vec![0; self.format.word_count];
+        self.write_states(
+            index..index + 1,
+            Rows::new(&mut state, self.format.word_count),
+        );
+        state.reverse();
+        state
+    }
+}

@@ -1,0 +1,171 @@
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+
+use super::*;
+
+/// The rows by their reversed states.
+type Reference = BTreeMap<Vec<u64>, Vec<u64>>;
+
+fn create_codec(word_count: usize, random: &mut Rng) -> Codec {
+    let mut bounds =
+        Vec::from_iter((0..random.usize(..7)).map(|_| random.usize(..=64 * word_count)));
+    bounds.sort_unstable();
+    bounds.dedup();
+    let ranges = bounds.windows(2).map(|pair| pair[0]..pair[1]);
+    Codec::new(&[], word_count).derive_codec(&Vec::from_iter(ranges.filter(|_| random.u8(..4) > 0)))
+}
+
+/// Returns for each word the values that it can have.
+fn create_domains(word_count: usize, random: &mut Rng) -> Vec<Vec<u64>> {
+    let create_domain = |_| {
+        let mask = create_mask(random.u32(..=64)) << random.u32(..64) * random.u32(..2);
+        let value_count = 1 + (random.usize(..200) >> random.u8(..12));
+        Vec::from_iter((0..value_count).map(|_| random.u64(..) & mask))
+    };
+    (0..word_count).map(create_domain).collect()
+}
+
+fn create_rows(domains: &[Vec<u64>], payload_length: usize, random: &mut Rng) -> Reference {
+    let row_count = random.usize(..1500) >> random.u8(..10);
+    let create_row = |_| {
+        let state = Vec::from_iter(domains.iter().map(|it| it[random.usize(..it.len())]));
+        let payload = (0..payload_length).map(|_| random.u64(..) >> random.u8(..64));
+        let row = state.iter().copied().chain(payload).collect();
+        (state.into_iter().rev().collect(), row)
+    };
+    (0..row_count).map(create_row).collect()
+}
+
+/// Sorts `reference` from a random order, in a random codec, and returns blocks with their row counts.
+fn encode_blocks(
+    reference: &Reference,
+    format: &RowFormat,
+    random: &mut Rng,
+) -> Vec<(Vec<u8>, usize)> {
+    let (codec, mut rows) = (
+        create_codec(format.word_count, random),
+        Vec::from_iter(reference.values()),
+    );
+    random.shuffle(&mut rows);
+    let (stride, mut keys) = (codec.get_column_count() + format.payload_length, Vec::new());
+    for row in &rows {
+        let mut key = vec![0; stride];
+        let (state, target) = (
+            Rows::new(&row[..], row.len()),
+            Rows::new(&mut key[..], stride),
+        );
+        codec.encode_states(state, target, &mut Vec::new(), &mut Default::default());
+        key[codec.get_column_count()..].copy_from_slice(&row[format.word_count..]);
+        keys.extend(key);
+    }
+    let (ranked, indexes) = RankedRows::sort_keys(&codec, Rows::new(&keys, stride));
+    assert!((indexes.iter().map(|&it| rows[it as usize])).eq(reference.values()));
+    let (mut sorted_keys, mut expected_keys) = (Vec::new(), Vec::new());
+    ranked.append_keys(&codec, format.payload_length, &mut sorted_keys);
+    Rows::new(&keys[..], stride).gather_rows(&indexes, &mut expected_keys);
+    assert_eq!(sorted_keys, expected_keys);
+    let (length, mut block_codec) = (
+        1 + (random.usize(..600) >> random.u8(..5)),
+        BlockCodec::default(),
+    );
+    let ranges = (0..rows.len())
+        .step_by(length)
+        .map(|it| it..rows.len().min(it + length));
+    (ranges.map(|range| {
+        (
+            block_codec.encode_block(&ranked, range.clone()),
+            range.len(),
+        )
+    }))
+    .collect()
+}
+
+fn append_states(rows: &RankedRows, format: &RowFormat, states: &mut Vec<u64>) {
+    let codec = Codec::new(&[], format.word_count);
+    rows.append_keys(&codec, format.payload_length, states);
+}
+
+#[test]
+fn a_merge_of_blocks_of_any_codecs_equals_that_of_maps() {
+    let (mut replaced_count, mut excluded_count, mut window_count) = (0, 0, 0);
+    for seed in 0..1000 {
+        let random = &mut Rng::with_seed(seed);
+        let (word_count, payload_length) = (random.usize(1..6), random.usize(..4));
+        let format = RowFormat::new(&create_codec(word_count, random), payload_length);
+        let (domains, rank_length) = (create_domains(word_count, random), payload_length);
+        let references = [(); 2].map(|()| {
+            Vec::from_iter(
+                (0..random.usize(..5)).map(|_| create_rows(&domains, payload_length, random)),
+            )
+        });
+        let mut expected = Reference::new();
+        for (state, row) in references[0].iter().flatten() {
+            let least = expected.entry(state.clone()).or_insert_with(|| row.clone());
+            replaced_count += usize::from(row < least);
+            *least = row.min(least).clone();
+        }
+        for state in references[1].iter().flat_map(Reference::keys) {
+            excluded_count += usize::from(expected.remove(state).is_some());
+        }
+        let streams = [0, 1].map(|side| {
+            let decoded_format = RowFormat {
+                payload_length: [payload_length, 0][side],
+                ..format.clone()
+            };
+            let decode_block = |(bytes, row_count): (Vec<u8>, usize)| {
+                (BlockCodec::default().decode_block(&bytes, row_count, &decoded_format)).ok_or(())
+            };
+            Vec::from_iter(references[side].iter().map(|reference| {
+                let blocks = encode_blocks(reference, &format, random);
+                Vec::from_iter(blocks.into_iter().map(decode_block)).into_iter()
+            }))
+        });
+        let mut merger = Merger::new(format.clone(), rank_length, random.usize(..500), streams);
+        let mut actual = Vec::new();
+        while let Some(window) = merger.merge_window().unwrap() {
+            append_states(&window, &format, &mut actual);
+            window_count += 1;
+        }
+        assert_eq!(
+            actual,
+            Vec::from_iter(expected.into_values().flatten()),
+            "seed {seed}"
+        );
+    }
+    assert!(replaced_count > 1000 && excluded_count > 1000 && window_count > 1000);
+}
+
+#[test]
+fn a_damaged_block_is_refused_or_has_ascending_states() {
+    let mut accepted_count = 0;
+    for seed in 0..300 {
+        let random = &mut Rng::with_seed(seed);
+        let word_count = random.usize(1..5);
+        let format = RowFormat::new(&Codec::new(&[], word_count), random.usize(..3));
+        let reference = create_rows(
+            &create_domains(word_count, random),
+            format.payload_length,
+            random,
+        );
+        let Some((bytes, row_count)) = encode_blocks(&reference, &format, random).pop() else {
+            continue;
+        };
+        let mut codec = BlockCodec::default();
+        assert!((codec.decode_block(&bytes[..bytes.len() - 1], row_count, &format)).is_none());
+        for _ in 0..100 {
+            let mut damaged = bytes.clone();
+            damaged[random.usize(..bytes.len()) >> random.u8(..6)] ^= 1 << random.u8(..8);
+            if let Some(rows) = codec.decode_block(&damaged, row_count, &format) {
+                let states = (0..row_count).map(|index| rows.get_reversed_state(index));
+                assert!(
+                    states.is_sorted_by(|left, right| left < right),
+                    "seed {seed}"
+                );
+                append_states(&rows, &format, &mut Vec::new());
+                accepted_count += 1;
+            }
+        }
+    }
+    assert!(accepted_count > 100);
+}

@@ -71,6 +71,7 @@ impl Driver {
         let checkpointer = (storage.directory.clone())
             .map(|directory| Checkpointer::new(directory, compiled.fingerprint));
         let ledger = checkpointer.as_ref().and_then(Checkpointer::read_manifest);
+        storage.chains.load_files();
         let mut search = Search::default();
         search.ledger = ledger.unwrap_or_else(|| {
             Ledger::new(Arc::new(Strategy {
@@ -212,6 +213,9 @@ impl Driver {
             },
             result => result?,
         };
+        if self.is_saving_synchronous() {
+            self.storage.chains.flush();
+        }
         #[cfg(feature = "planted-faults")]
         crate::breakpoint::wait_at_breakpoint(search, &self.compiled)?;
         report.screening = self.planner.take_screening_report()?.map(Box::new);
@@ -296,15 +300,18 @@ impl Driver {
         }
         let shardings = previous.iter().chain([sharding]);
         let ids = BTreeSet::from_iter(shardings.flat_map(|it| it.list_chains(strategy)));
-        self.storage.remove_chains(|id| !ids.contains(id));
+        self.storage.chains.remove_chains(|id| !ids.contains(id));
         self.retained = Some((Arc::clone(strategy), sharding.clone(), previous.clone()));
+    }
+
+    /// Whether a round ends only when its files are written, so that a test does not depend on the clock.
+    fn is_saving_synchronous(&self) -> bool {
+        self.is_always_saving || self.compiled.problem.tuning.checkpoint_interval_ms == Some(0)
     }
 
     /// See [`Checkpointer::write_manifest`] for `is_urgent`.
     fn write_manifest(&mut self, is_urgent: bool) {
-        let is_urgent = is_urgent
-            || self.is_always_saving
-            || self.compiled.problem.tuning.checkpoint_interval_ms == Some(0);
+        let is_urgent = is_urgent || self.is_saving_synchronous();
         if let Some(checkpointer) = &mut self.checkpointer {
             checkpointer.write_manifest(&self.search.ledger, is_urgent);
         }
@@ -366,6 +373,7 @@ impl Driver {
         if let Some(executor) = &mut self.executor {
             executor.save_shards();
         }
+        self.storage.chains.flush();
         self.write_manifest(true);
     }
 

@@ -15,7 +15,6 @@ use crate::search::step::RoundStep;
 use crate::space::CompiledProblem;
 use crate::store::Storage;
 use crate::store::batch_store::BatchStore;
-use crate::store::chain_store::ChainStore;
 use crate::store::copies::Copier;
 use crate::store::directory::RunDirectory;
 use crate::store::memory::MemoryBudget;
@@ -65,11 +64,7 @@ impl Engine {
         let open_directory = |path| Arc::new(RunDirectory::open(path, resources.disk_limit));
         let directory = resources.directory.clone().map(open_directory);
         let budget = MemoryBudget::new(&resources, problem.hooks.get_spill_threshold());
-        let storage = Storage {
-            budget: Arc::new(budget),
-            directory: directory.clone(),
-            chains: ChainStore::new(directory.clone()),
-        };
+        let storage = Storage::new(budget, directory.clone());
         let compiled = CompiledProblem::new(problem, resources.identity, storage.budget.clone());
         let compiled = Arc::new(compiled?);
         storage.budget.lease.attach_search(&compiled.stop);

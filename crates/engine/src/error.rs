@@ -33,12 +33,6 @@ pub enum RoundError {
     Fatal(Box<EngineError>),
 }
 
-impl RoundError {
-    pub fn is_data_loss(&self) -> bool {
-        matches!(self, Self::Interrupted(Interruption::DataLoss))
-    }
-}
-
 pub type RoundResult<T = ()> = Result<T, RoundError>;
 
 impl From<EngineError> for RoundError {

@@ -22,8 +22,8 @@ pub struct LeastRows<const RANK_LENGTH: usize> {
     max_rank: Option<[u64; RANK_LENGTH]>,
     /// The index and the hash of each row of a batch that is in use.
     candidates: Vec<(u32, u64)>,
-    /// The rows at the last call of `take_changed_rows`, and a bit for each that was replaced since.
-    taken_count: usize,
+    /// The rows at the last call of `mark_rows_unchanged`, and a bit for each that was replaced since.
+    marked_count: usize,
     replaced_bits: Vec<u64>,
 }
 
@@ -41,17 +41,20 @@ impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
         self.words
     }
 
-    /// Returns the rows of `stride` words that were added or replaced since the last call.
-    pub fn take_changed_rows(&mut self, stride: usize) -> Vec<u64> {
-        let mut rows = self.words[self.taken_count * stride..].to_vec();
-        for (word_index, bits) in self.replaced_bits.iter_mut().enumerate() {
-            for bit in iterate_bits(std::mem::take(bits)) {
+    /// Returns the rows of `stride` words that were added or replaced since [`Self::mark_rows_unchanged`].
+    pub fn list_changed_rows(&self, stride: usize) -> Vec<u64> {
+        let mut rows = self.words[self.marked_count * stride..].to_vec();
+        for (word_index, &bits) in self.replaced_bits.iter().enumerate() {
+            for bit in iterate_bits(bits) {
                 rows.extend_from_slice(&self.words[(64 * word_index + bit) * stride..][..stride]);
             }
         }
-        self.taken_count = self.words.len() / stride;
-        self.replaced_bits.resize(self.taken_count.div_ceil(64), 0);
         rows
+    }
+
+    pub fn mark_rows_unchanged(&mut self, stride: usize) {
+        self.marked_count = self.words.len() / stride;
+        self.replaced_bits = vec![0; self.marked_count.div_ceil(64)];
     }
 
     /// Adds the `rows` with the indexes `new_rows`, which are the first of each absent key. Each other
@@ -115,7 +118,7 @@ impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
                 if get_rank(row) < get_rank(least) {
                     least.copy_from_slice(row);
                     let row_index = slot as u32 as usize - 1;
-                    if row_index < self.taken_count {
+                    if row_index < self.marked_count {
                         self.replaced_bits[row_index / 64] |= 1 << (row_index % 64);
                     }
                 }

@@ -68,14 +68,17 @@ pub const MIN_PLANNER_TRIALS: Share = create_share(1, 16);
 
 /// From this usage on, histories move to disk.
 pub const HISTORY_SPILLING: Share = create_share(50, 100);
-/// From this usage on, visited sets move too.
+/// From this usage on, shards become cold and flush their visited sets.
 pub const TABLE_SPILLING: Share = create_share(58, 100);
 /// From this usage on, queued entries and batches move too.
 pub const INBOX_SPILLING: Share = create_share(66, 100);
 /// A block of queued entries, up to a fixed size.
 pub const INBOX_BLOCK: Share = create_share(1, 4096);
-/// A partition of a visited set with its new level, or a slice of the ranking of a level. Work on it
-/// takes up to three times as much.
+/// The visited sets of all shards, which are not flushed while they are smaller.
+pub const UNFLUSHED_TABLES: Share = create_share(1, 8);
+/// The merges of sorted sections on all threads.
+pub const MERGES: Share = create_share(1, 4);
+/// A visited set with its new level, or a slice of the ranking of a level. Work on it takes up to three times as much.
 pub const WORKING_SET: Share = create_share(1, 16);
 /// The visited set of a sole shard is archived at this size, because it triples while it grows.
 pub const ARCHIVED_TABLE: Share = create_share(1, 6);

@@ -13,7 +13,7 @@ mod preparation;
 use std::borrow::Cow;
 use std::ops::Range;
 
-use fleetcheck_flat::{CodecSummary, KeyBits, NewValues};
+use fleetcheck_flat::{Codec, CodecSummary, KeyBits, NewValues, RowFormat};
 use fleetcheck_liveness::{LeastState, NodeSpace};
 use parking_lot::Mutex;
 
@@ -39,6 +39,21 @@ pub enum Form {
     #[default]
     Entries,
     Messages,
+}
+
+/// The form of entries that are the key of one state, followed by a payload.
+#[derive(Clone, Copy)]
+pub struct KeyForm<'a> {
+    pub codec: &'a Codec,
+    pub payload_length: usize,
+    /// Of equal states, the one whose last `rank_length` words are least stays.
+    pub rank_length: usize,
+}
+
+impl KeyForm<'_> {
+    pub fn get_format(&self) -> RowFormat {
+        RowFormat::new(self.codec, self.payload_length)
+    }
 }
 
 /// A way to store and expand states. One value is shared by a member's threads.
@@ -68,6 +83,10 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     /// level may exist meanwhile; packed and encoded forms stay valid. Unless a change `is_due`, it is made
     /// only to stay within `available_bytes`.
     fn update_encoding(&self, _available_bytes: u64, _level: u32, _is_due: bool) {}
+    /// Returns `None` if an entry is a core followed by one word for its set.
+    fn get_key_form(&self) -> Option<KeyForm<'_>> {
+        None
+    }
     fn summarize_codec(&self) -> Option<CodecSummary> {
         None
     }
@@ -169,6 +188,13 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
         table: &mut Self::Table,
         entries: &[u64],
     ) -> RoundResult;
+    /// Returns the entries of the open level that have been added or changed since [`Self::mark_entries_saved`].
+    fn list_unsaved_entries(&self, table: &Self::Table) -> Vec<u64>;
+    fn mark_entries_saved(&self, table: &mut Self::Table);
+    /// Returns the closed levels of `table` as one, in a space without a [key form](Self::get_key_form).
+    fn list_visited_entries(&self, _table: &Self::Table) -> Vec<u64> {
+        unreachable!("flat levels are merged from their blocks")
+    }
     /// Whether a thread should expand the entries that it has inserted. They must not change afterwards.
     fn uses_frontiers(&self) -> bool {
         false
@@ -288,15 +314,6 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     ) -> RoundResult<DistributionProposal> {
         Ok(DistributionProposal::default())
     }
-
-    /// Returns a form of `table`, which has no open level, that this member can decode. It keeps
-    /// the indexes of `find_core`.
-    fn encode_table(
-        &self,
-        context: &mut Self::Context,
-        table: &Self::Table,
-    ) -> RoundResult<Vec<u8>>;
-    fn decode_table(&self, context: &mut Self::Context, bytes: &[u8]) -> RoundResult<Self::Table>;
 
     fn get_set(&self, entry: &[u64]) -> Self::Set;
     /// Appends the core of each of `entries`, as the words of a state.

@@ -1,35 +1,34 @@
 //! Finds states in the old levels of a history, which the visited set no longer holds.
 //!
-//! A deep search with small levels has one shard, and cannot read a spilled visited set back for each
-//! level. So it empties the set whenever that is large, and indexes those chunks as a *generation*: a
-//! Bloom filter in memory, and a hash table on disk that names the chunk of each state.
+//! A deep search with small levels has one shard, and cannot scan its closed levels for each
+//! level. So it empties the set whenever that is large, and indexes those blocks as a *generation*: a
+//! Bloom filter in memory, and a hash table on disk that names the block of each state.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::sync::Arc;
 
 use fastbloom::BloomFilter;
 use foldhash::HashSet;
 
+use super::block::{Block, Section};
 use super::directory::Importance;
-use super::history::History;
+use super::encoding::decode_entries;
 use super::memory::describe_spill_error;
 use super::record_file::RecordFile;
 use crate::error::RoundResult;
 use crate::space::StateSpace;
 
+/// A search of fewer levels scans them instead.
+pub const MIN_ARCHIVED_LEVEL: u32 = 256;
 const FILTER_BITS_PER_ENTRY: usize = 10;
 const MEAN_PAGE_LENGTH: usize = 256;
 /// A page is allocated with this many slots, which it rarely exceeds.
 const PAGE_CAPACITY: usize = MEAN_PAGE_LENGTH / 4 * 5;
-/// The first generations had more memory than is left at the end.
-const RANGES_PER_GENERATION: usize = 8;
 
-/// The low bits of a state's hash, and the index of its chunk.
+/// The low bits of a state's hash, and the index of its block.
 type PageSlot = [u32; 2];
 
 struct Generation {
-    chunks: Range<usize>,
-    entry_count: usize,
     /// `None` once newer filters have needed its memory. Every lookup then reads a page.
     filter: Option<BloomFilter>,
     /// The offset of each page's record. The high bits of a hash select the page.
@@ -40,41 +39,37 @@ fn select_page(hash: u64, page_count: usize) -> usize {
     ((u128::from(hash) * page_count as u128) >> 64) as usize
 }
 
-/// The generations cover a prefix of the chunks.
+/// The generations cover the first sections of a history.
 pub struct Archive {
     file: RecordFile,
     generations: Vec<Generation>,
+    section_count: usize,
+    blocks: Vec<Arc<Block>>,
+}
+
+impl Drop for Archive {
+    fn drop(&mut self) {
+        self.file.remove();
+    }
 }
 
 impl Archive {
     pub fn new(file: RecordFile) -> Self {
-        let generations = Vec::new();
-        Self { file, generations }
+        Self {
+            file,
+            generations: Vec::new(),
+            section_count: 0,
+            blocks: Vec::new(),
+        }
     }
 
-    /// Whether a generation of the remaining chunks of `history` needs less memory than `table_bytes`.
-    pub fn saves_memory(&self, history: &History, table_bytes: usize) -> bool {
-        (1..8 * table_bytes / FILTER_BITS_PER_ENTRY)
-            .contains(&self.count_remaining_entries(history))
+    /// Whether a generation of `entry_count` entries needs less memory than `table_bytes`.
+    pub fn saves_memory(entry_count: u64, table_bytes: usize) -> bool {
+        (1..8 * table_bytes / FILTER_BITS_PER_ENTRY).contains(&(entry_count as usize))
     }
 
-    /// Returns the entries of `history` that are in no generation.
-    fn count_remaining_entries(&self, history: &History) -> usize {
-        let archived_count: usize = self.generations.iter().map(|it| it.entry_count).sum();
-        history.get_entry_count() as usize - archived_count
-    }
-
-    pub fn get_chunk_count(&self) -> usize {
-        self.generations.last().map_or(0, |it| it.chunks.end)
-    }
-
-    /// Divides the chunks into ranges whose visited sets fit beside the filters.
-    pub fn list_chunk_ranges(&self) -> Vec<Range<usize>> {
-        let divide_chunks = |Generation { chunks, .. }: &Generation| {
-            let (length, end) = (chunks.len().div_ceil(RANGES_PER_GENERATION), chunks.end);
-            (chunks.clone().step_by(length)).map(move |start| start..end.min(start + length))
-        };
-        self.generations.iter().flat_map(divide_chunks).collect()
+    pub fn get_section_count(&self) -> usize {
+        self.section_count
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -85,26 +80,22 @@ impl Archive {
         self.generations.iter().map(count_bytes).sum()
     }
 
-    /// Removes the generations that have a chunk from `chunk_count` on.
-    pub fn truncate_generations(&mut self, chunk_count: usize) {
-        while let Some(generation) = self.generations.pop_if(|it| it.chunks.end > chunk_count) {
-            match self.generations.is_empty() {
-                true => self.file.remove(),
-                false => self.file.length = generation.page_offsets[0],
-            }
-        }
-    }
-
-    /// Indexes the remaining chunks of `history`. The pages under construction take at most `max_bytes`
+    /// Indexes the next `sections`. The pages under construction take at most `max_bytes`
     /// of memory, and all filters together twice that.
     pub fn add_generation<S: StateSpace>(
         &mut self,
         (space, context): (&S, &mut S::Context),
-        history: &History,
+        sections: &[&Arc<Section>],
         max_bytes: usize,
     ) -> RoundResult {
-        let chunks = self.get_chunk_count()..history.get_chunk_count();
-        let entry_count = self.count_remaining_entries(history);
+        let first_index = self.blocks.len();
+        self.section_count += sections.len();
+        (self.blocks).extend(
+            sections
+                .iter()
+                .flat_map(|it| it.iterate_row_blocks().cloned()),
+        );
+        let entry_count = sections.iter().map(|it| it.count_rows()).sum::<u64>() as usize;
         let page_count = entry_count.div_ceil(MEAN_PAGE_LENGTH);
         let mut filter = BloomFilter::with_num_bits(entry_count * FILTER_BITS_PER_ENTRY)
             .expected_items(entry_count);
@@ -114,13 +105,13 @@ impl Archive {
             let indexes = page_offsets.len()..page_count.min(page_offsets.len() + pass_length);
             let mut pages =
                 Vec::from_iter(indexes.clone().map(|_| Vec::with_capacity(PAGE_CAPACITY)));
-            for chunk in chunks.clone() {
+            for (index, block) in self.blocks.iter().enumerate().skip(first_index) {
                 space.get_compiled().check_abort()?;
-                (history.get_chunk(chunk)?).read_entries(space, context, &mut entries)?;
+                decode_entries((space, context), block, false, &mut entries)?;
                 space.hash_states(context, &entries, &mut hashes);
                 hashes.retain(|&hash| indexes.contains(&select_page(hash, page_count)));
                 for &hash in &hashes {
-                    let slot: PageSlot = [hash as u32, chunk as u32];
+                    let slot: PageSlot = [hash as u32, index as u32];
                     pages[select_page(hash, page_count) - indexes.start].push(slot);
                     filter.insert_hash(hash);
                 }
@@ -129,10 +120,8 @@ impl Archive {
             let offsets = self.file.append_records(&records, Importance::Required);
             page_offsets.extend(offsets.map_err(describe_spill_error)?);
         }
-        tracing::debug!(entry_count, ?chunks, "archived a visited set");
+        tracing::debug!(entry_count, "archived a visited set");
         self.generations.push(Generation {
-            chunks,
-            entry_count,
             filter: Some(filter),
             page_offsets,
         });
@@ -144,14 +133,13 @@ impl Archive {
         Ok(())
     }
 
-    /// Returns the chunks that may hold a state with one of `hashes`.
-    fn find_chunks(&self, hashes: &HashSet<u64>) -> RoundResult<BTreeSet<usize>> {
-        let mut chunks = BTreeSet::new();
+    /// Returns the blocks that may hold a state with one of `hashes`.
+    fn find_blocks(&self, hashes: &HashSet<u64>) -> RoundResult<BTreeSet<usize>> {
+        let mut blocks = BTreeSet::new();
         let reader = self.file.open_reader()?;
         for Generation {
             filter,
             page_offsets,
-            ..
         } in &self.generations
         {
             for &hash in hashes {
@@ -160,7 +148,7 @@ impl Archive {
                     let page = reader.read_record(&mut offset)?;
                     let slots = page.chunks_exact(size_of::<PageSlot>());
                     let slots = slots.map(bytemuck::pod_read_unaligned::<PageSlot>);
-                    chunks.extend(
+                    blocks.extend(
                         slots
                             .filter(|it| it[0] == hash as u32)
                             .map(|it| it[1] as usize),
@@ -168,31 +156,27 @@ impl Archive {
                 }
             }
         }
-        Ok(chunks)
+        Ok(blocks)
     }
 
     /// Returns those of `entries` whose states no generation holds, or `None` if that is all of them.
     pub fn select_new_entries<S: StateSpace>(
         &self,
         (space, context): (&S, &mut S::Context),
-        history: &History,
         entries: &[u64],
     ) -> RoundResult<Option<Vec<u64>>> {
-        if self.generations.is_empty() {
-            return Ok(None);
-        }
         let (mut hashes, mut archived) = (Vec::new(), Vec::new());
         space.hash_states(context, entries, &mut hashes);
         let searched_hashes = HashSet::from_iter(hashes.iter().copied());
-        let chunks = self.find_chunks(&searched_hashes)?;
-        if chunks.is_empty() {
+        let blocks = self.find_blocks(&searched_hashes)?;
+        if blocks.is_empty() {
             return Ok(None);
         }
         // Hashes only select the candidates. A visited set of those decides.
         let mut table = space.create_table();
-        for chunk in chunks {
+        for index in blocks {
             space.get_compiled().check_abort()?;
-            (history.get_chunk(chunk)?).read_entries(space, context, &mut archived)?;
+            decode_entries((space, context), &self.blocks[index], false, &mut archived)?;
             space.hash_states(context, &archived, &mut hashes);
             for (entry, hash) in archived.chunks_exact(space.get_entry_length()).zip(&hashes) {
                 if searched_hashes.contains(hash) {

@@ -136,11 +136,9 @@ impl BatchStore {
         Ok(())
     }
 
-    /// Removes and returns some batches of the open `round`. It returns none under memory pressure,
-    /// since their shards may be on disk.
+    /// Removes and returns some batches of the open `round`.
     pub fn take_early_batches(&self, round: u64) -> Vec<Vec<u8>> {
         let source = self.rounds.lock().get(&round).cloned();
-        let source = source.filter(|_| self.storage.budget.get_pressure() < Pressure::Tables);
         let (mut batches, mut byte_count) = (Vec::new(), 0);
         while byte_count < MAX_EARLY_BYTES
             && let Some(batch) = source.as_ref().and_then(|it| it.pop_resident_batch())

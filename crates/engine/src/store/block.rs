@@ -65,7 +65,8 @@ impl BlockFile {
 
     pub fn describe_corruption(&self, offset: u64) -> io::Error {
         let path = self.path.display();
-        io::Error::other(format!("corrupt data at offset {offset} of {path}"))
+        let message = format!("corrupt data at offset {offset} of {path}");
+        io::Error::new(io::ErrorKind::InvalidData, message)
     }
 
     /// Returns 0 if the file is missing.
@@ -165,7 +166,7 @@ impl Block {
         self.header.row_count as usize
     }
 
-    /// Returns the bytes, which have passed their checksum if they come from a file.
+    /// Returns the bytes, which have passed their checksum if they come from a file. An error is `InvalidData`.
     pub fn read_bytes(&self) -> io::Result<Arc<[u8]>> {
         let (file, offset) = match &*self.state.lock() {
             BlockState {
@@ -174,7 +175,8 @@ impl Block {
             } => return Ok(Arc::clone(&resident.bytes)),
             BlockState { location, .. } => location.clone().expect("an evicted block has a file"),
         };
-        let bytes = file.read_bytes(offset, self.header.length)?;
+        let bytes = (file.read_bytes(offset, self.header.length))
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         match xxh3_64(&bytes) == self.header.checksum {
             true => Ok(bytes.into()),
             false => Err(file.describe_corruption(offset)),
@@ -222,7 +224,7 @@ pub fn spill_blocks<'a>(
 ///
 /// In a history a section is one level, or several small ones. It then has one block of rows, which
 /// follows a block without rows that holds the level of each.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Section<B = Arc<Block>> {
     pub levels: Range<u32>,
     /// The states of the rows, unless they are candidates.
@@ -231,6 +233,15 @@ pub struct Section<B = Arc<Block>> {
 }
 
 impl Section {
+    /// Creates a section that is no level.
+    pub fn from_blocks(blocks: Vec<Arc<Block>>) -> Self {
+        Self {
+            levels: 0..0,
+            tally: CountChecksum::default(),
+            blocks,
+        }
+    }
+
     pub fn iterate_row_blocks(&self) -> impl Iterator<Item = &Arc<Block>> {
         self.blocks.iter().filter(|block| block.get_row_count() > 0)
     }

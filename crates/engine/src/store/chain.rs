@@ -9,7 +9,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::block::{BlockFile, Section};
@@ -287,7 +286,8 @@ impl Chain {
     }
 
     pub fn remove_deltas(&self) {
-        if self.get_position().fraction > 0 {
+        let has_deltas = |state: &ChainState| state.runs.len() > state.level_run_count;
+        if has_deltas(&self.state.lock()) {
             self.truncate_runs(|state| state.level_run_count);
         }
     }
@@ -305,10 +305,14 @@ impl Chain {
 
     /// Reads every block, and removes the runs from the first damaged one on.
     pub fn remove_damaged_runs(&self) {
+        self.list_runs().iter().for_each(|run| run.evict_blocks());
         let is_damaged =
             |run: &Arc<Run>| (run.iterate_blocks()).any(|(_, block)| block.read_bytes().is_err());
         if let Some(index) = self.list_runs().iter().position(is_damaged) {
             self.truncate_runs(|_| index);
+        }
+        if self.has_lost_file() {
+            self.remove_runs();
         }
     }
 

@@ -7,6 +7,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use super::chain::is_chain_file;
 use super::directory::{Importance, RunDirectory};
 use super::record_file::RecordFile;
 use crate::search::ledger::Ledger;
@@ -38,7 +39,7 @@ impl Checkpointer {
 
     /// Returns the ledger of an earlier process, and deletes its temporary files.
     pub fn read_manifest(&self) -> Option<Ledger> {
-        (self.directory).remove_files(|name| name != MANIFEST_NAME);
+        (self.directory).remove_files(|name| name != MANIFEST_NAME && !is_chain_file(name));
         let bytes = self.create_manifest_view().read_record(&mut 0).ok()?;
         postcard::from_bytes(&bytes).ok()
     }

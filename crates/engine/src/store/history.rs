@@ -1,302 +1,375 @@
-//! The entries of a shard by level, in memory or in the shard's segment file.
+//! The entries of a shard by level.
 //!
-//! A level is cut into *chunks*. A segment holds one record per chunk: its header, and its encoded
-//! entries.
+//! A level that has just been closed is *resident*: packed, in any order. It is sorted and *encoded* into a section
+//! only when it is saved, cut into pieces or evicted, so a short search never does that.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::chunk_index::{Chunk, ChunkHeader, ChunkIndex};
-use super::directory::Importance;
-use super::record_file::RecordFile;
+use fleetcheck_flat::Rows;
+use parking_lot::Mutex;
+
+use super::block::{BlockMemory, Section};
+use super::chunk::{ChunkSlice, ChunkSource, SharedBlock};
+use super::encoding::{encode_blocks, get_chunk_length};
+use super::level_table::{LevelTable, Totals, encode_level_table, sort_rows_by_level};
 use crate::CountChecksum;
 use crate::error::RoundResult;
 use crate::space::StateSpace;
 
-const MAX_CHUNK_WORDS: usize = 1 << 13;
-/// Bounds the words of a chunk's states, which can be far more than those of its entries.
-const MAX_UNPACKED_WORDS: usize = 1 << 17;
-/// The reference counts of a packed chunk.
-const ALLOCATION_BYTES: usize = 16;
-/// Chunks are written together until they have this size.
-const WRITE_BYTES: usize = 1 << 18;
+/// The memory of a resident chunk besides its words.
+const CHUNK_BYTES: usize = size_of::<ResidentChunk>() + 16;
+/// The memory of a section and of each of its blocks, besides their bytes.
+const SECTION_BYTES: usize = 200;
+const BLOCK_BYTES: usize = 120;
 
-/// Lets any thread read a chunk without the shard's lock.
-#[derive(Clone)]
-pub enum ChunkSource {
-    Packed(Arc<[u64]>),
-    Saved(Arc<RecordFile>, u64),
+struct ResidentChunk {
+    level: u32,
+    entry_count: usize,
+    packed: Arc<[u64]>,
+    /// Of the levels through `level`.
+    totals: Totals,
 }
 
-/// Some entries of a chunk.
-#[derive(Clone)]
-pub struct ChunkSlice {
-    pub source: ChunkSource,
-    pub range: Range<usize>,
-}
-
-impl ChunkSlice {
-    /// Overwrites `entries`.
-    pub fn read_entries<S: StateSpace>(
-        &self,
-        space: &S,
-        context: &mut S::Context,
-        entries: &mut Vec<u64>,
-    ) -> RoundResult {
-        entries.clear();
-        match &self.source {
-            ChunkSource::Packed(packed) => {
-                space.unpack_entries(context, packed, self.range.clone(), entries);
-            }
-            ChunkSource::Saved(segment, offset) => {
-                read_chunk(space, context, segment, &mut offset.clone(), entries)?;
-            }
-        }
-        Ok(())
+impl ResidentChunk {
+    fn get_byte_count(&self) -> usize {
+        CHUNK_BYTES + size_of_val(&*self.packed)
     }
 }
 
-fn read_chunk<S: StateSpace>(
-    space: &S,
-    context: &mut S::Context,
-    segment: &RecordFile,
-    offset: &mut u64,
-    entries: &mut Vec<u64>,
-) -> RoundResult<ChunkHeader> {
-    let record = segment.read_record(offset)?;
-    let (header, bytes) = postcard::take_from_bytes(&record).map_err(io::Error::other)?;
-    space.decode_entries(context, bytes, entries)?;
-    Ok(header)
-}
-
-fn count_packed_bytes(packed: &[u64]) -> usize {
-    ALLOCATION_BYTES + size_of_val(packed)
+fn count_index_bytes(section: &Section) -> usize {
+    SECTION_BYTES + BLOCK_BYTES * section.blocks.len()
 }
 
 pub struct History {
-    chunks: ChunkIndex,
-    saved_count: usize,
-    evicted_count: usize,
-    packed_bytes: usize,
-    pub segment: Option<RecordFile>,
+    /// The encoded levels that are not empty, each section with the totals through it.
+    sections: Vec<(Arc<Section>, Totals)>,
+    /// The last levels. Sets stay here after they are encoded, in sorted order, since decoding them is slow.
+    resident: VecDeque<ResidentChunk>,
+    resident_bytes: usize,
+    index_bytes: usize,
+    chunk_length: usize,
+    /// The index and the table of the last section of several levels that was read.
+    last_table: Mutex<Option<(usize, Arc<LevelTable>)>>,
 }
 
 impl History {
-    pub fn new(segment: Option<RecordFile>, index_file: Option<RecordFile>) -> Self {
+    pub fn new(space: &impl StateSpace) -> Self {
         Self {
-            chunks: ChunkIndex::new(index_file),
-            saved_count: 0,
-            evicted_count: 0,
-            packed_bytes: 0,
-            segment,
+            sections: Vec::new(),
+            resident: VecDeque::new(),
+            resident_bytes: 0,
+            index_bytes: 0,
+            chunk_length: get_chunk_length(space),
+            last_table: Mutex::new(None),
         }
     }
 
-    pub fn get_entry_count(&self) -> u64 {
-        (self.chunks.get_last_chunk()).map_or(0, |chunk| chunk.cumulative_entry_count)
+    pub fn get_resident_bytes(&self) -> usize {
+        self.resident_bytes
     }
 
-    pub fn get_packed_bytes(&self) -> usize {
-        self.packed_bytes
-    }
-
+    /// Excludes the bytes of the blocks.
     pub fn get_byte_count(&self) -> usize {
-        self.packed_bytes + self.chunks.get_byte_count()
+        self.resident_bytes + self.index_bytes
     }
 
-    /// Returns the number of chunks of the levels below `level`.
-    pub fn count_chunks_below(&self, level: u32) -> io::Result<usize> {
-        self.chunks.count_chunks_below(level)
+    fn get_encoded_totals(&self, section_count: usize) -> Totals {
+        (self.sections[..section_count].last()).map_or_else(Totals::default, |it| it.1)
     }
 
-    pub fn get_chunk_level(&self, index: usize) -> io::Result<u32> {
-        Ok(self.chunks.read_chunk(index)?.header.level)
-    }
-
-    pub fn get_last_level(&self) -> Option<u32> {
-        Some(self.chunks.get_last_chunk()?.header.level)
-    }
-
-    pub fn get_chunk_count(&self) -> usize {
-        self.chunks.get_chunk_count()
-    }
-
-    /// Returns the last chunk of the levels below `level`.
-    fn find_chunk_below(&self, level: u32) -> io::Result<Option<Chunk>> {
-        let index = self.count_chunks_below(level)?.checked_sub(1);
-        index.map(|index| self.chunks.read_chunk(index)).transpose()
-    }
-
-    pub fn count_entries_below(&self, level: u32) -> io::Result<u64> {
-        Ok((self.find_chunk_below(level)?).map_or(0, |chunk| chunk.cumulative_entry_count))
-    }
-
-    /// Returns the states of the levels below `level`.
-    pub fn get_total_below(&self, level: u32) -> io::Result<CountChecksum> {
-        let total = (self.find_chunk_below(level)?).and_then(|chunk| chunk.header.total);
-        Ok(total.unwrap_or_default())
+    fn get_totals(&self) -> Totals {
+        let last_totals = self.resident.back().map(|chunk| chunk.totals);
+        last_totals.unwrap_or_else(|| self.get_encoded_totals(self.sections.len()))
     }
 
     /// Returns the states of all levels.
     pub fn get_total(&self) -> CountChecksum {
-        let total = (self.chunks.get_last_chunk()).and_then(|chunk| chunk.header.total);
-        total.unwrap_or_default()
+        self.get_totals().tally
     }
 
-    /// Returns the first level that is not entirely saved.
-    pub fn get_unsaved_level(&self) -> Option<u32> {
-        let chunk = self.chunks.get_resident_chunk(self.saved_count)?;
-        Some(chunk.header.level)
+    pub fn get_entry_count(&self) -> u64 {
+        self.get_totals().entry_count
     }
 
-    pub fn get_chunk(&self, index: usize) -> io::Result<ChunkSlice> {
-        let chunk = self.chunks.read_chunk(index)?;
-        let source = match (chunk.packed, &self.segment) {
-            (Some(packed), _) => ChunkSource::Packed(packed),
-            (None, Some(segment)) => ChunkSource::Saved(Arc::new(segment.clone()), chunk.offset),
-            (None, None) => unreachable!("an evicted chunk has a segment"),
+    fn count_resident_below(&self, level: u32) -> usize {
+        self.resident.partition_point(|chunk| chunk.level < level)
+    }
+
+    /// Returns the number of sections that have only levels below `level`.
+    pub fn count_sections_below(&self, level: u32) -> usize {
+        (self.sections).partition_point(|(section, _)| section.levels.end <= level)
+    }
+
+    pub fn get_section_count(&self) -> usize {
+        self.sections.len()
+    }
+
+    /// Iterates over the sections from `first_index` on.
+    pub fn iterate_sections(&self, first_index: usize) -> impl Iterator<Item = &Arc<Section>> {
+        self.sections[first_index..].iter().map(|it| &it.0)
+    }
+
+    /// Returns the table of the section with `index`, if that has `level` and others.
+    fn read_table(&self, index: usize, level: u32) -> io::Result<Option<Arc<LevelTable>>> {
+        let section = self.sections.get(index).map(|it| &it.0);
+        let Some(section) = section.filter(|it| it.levels.len() > 1 && it.levels.contains(&level))
+        else {
+            return Ok(None);
         };
-        let range = 0..chunk.header.entry_count as usize;
-        Ok(ChunkSlice { source, range })
+        let mut last_table = self.last_table.lock();
+        if last_table.as_ref().is_none_or(|it| it.0 != index) {
+            *last_table = Some((index, Arc::new(LevelTable::read(section)?)));
+        }
+        Ok(last_table.as_ref().map(|it| Arc::clone(&it.1)))
     }
 
-    pub fn list_chunks(&self, level: u32) -> io::Result<Vec<ChunkSlice>> {
-        let indexes = self.count_chunks_below(level)?..self.count_chunks_below(level + 1)?;
-        indexes.map(|index| self.get_chunk(index)).collect()
+    fn get_totals_below(&self, level: u32) -> io::Result<Totals> {
+        if let Some(index) = self.count_resident_below(level).checked_sub(1) {
+            return Ok(self.resident[index].totals);
+        }
+        let index = self.count_sections_below(level);
+        let table = self.read_table(index, level)?;
+        let partial = table.map_or_else(Totals::default, |table| table.get_totals_below(level));
+        Ok(self.get_encoded_totals(index) + partial)
     }
 
-    /// Iterates over the chunks in memory from `first_index` on, each with its entry count.
-    pub fn iterate_packed_chunks(
-        &self,
-        first_index: usize,
-    ) -> impl Iterator<Item = (&[u64], usize)> {
-        (first_index.max(self.evicted_count)..).map_while(|index| {
-            let chunk = self.chunks.get_resident_chunk(index)?;
-            Some((chunk.packed.as_deref()?, chunk.header.entry_count as usize))
+    /// Returns the states of the levels below `level`.
+    pub fn get_total_below(&self, level: u32) -> io::Result<CountChecksum> {
+        Ok(self.get_totals_below(level)?.tally)
+    }
+
+    pub fn count_entries_below(&self, level: u32) -> io::Result<u64> {
+        Ok(self.get_totals_below(level)?.entry_count)
+    }
+
+    /// Returns the first level from `level` on that is not empty.
+    pub fn find_next_level(&self, level: u32) -> io::Result<Option<u32>> {
+        let index = self.count_sections_below(level);
+        let chunk = self.resident.get(self.count_resident_below(level));
+        let is_resident = self.resident.front().is_some_and(|it| it.level <= level);
+        let Some((section, _)) = self.sections.get(index).filter(|_| !is_resident) else {
+            return Ok(chunk.map(|chunk| chunk.level));
+        };
+        Ok(match self.read_table(index, level)? {
+            Some(table) => table.find_next_level(level),
+            None => Some(section.levels.start),
         })
     }
 
-    /// Appends `entries` to `level`, which is the last level or a new one. `total` is given with the last
-    /// entries of a level, and has the states of the history through that level.
-    pub fn push_entries<S: StateSpace>(
+    pub fn list_chunks(&self, level: u32) -> io::Result<Vec<ChunkSlice>> {
+        self.list_rows(level, 0..u64::MAX)
+    }
+
+    /// Lists the entries of `level` with the indexes `rows`. They are sorted if the level is encoded.
+    pub fn list_rows(&self, level: u32, rows: Range<u64>) -> io::Result<Vec<ChunkSlice>> {
+        let mut offset = 0;
+        let mut select_overlap = |length: usize| {
+            let overlap = [rows.start, rows.end].map(|it| it.saturating_sub(offset));
+            offset += length as u64;
+            let [start, end] = overlap.map(|it| it.min(length as u64) as usize);
+            (start < end).then_some(start..end)
+        };
+        let chunks = self.count_resident_below(level)..self.count_resident_below(level + 1);
+        if !chunks.is_empty() {
+            let select_slice = |chunk: &ResidentChunk| {
+                let source = ChunkSource::Packed(Arc::clone(&chunk.packed));
+                select_overlap(chunk.entry_count).map(|range| ChunkSlice { source, range })
+            };
+            return Ok(self
+                .resident
+                .range(chunks)
+                .filter_map(select_slice)
+                .collect());
+        }
+        let index = self.count_sections_below(level);
+        let mut slices = Vec::new();
+        if let Some(table) = self.read_table(index, level)? {
+            slices.push(table.get_slice(level, rows));
+        } else if let Some((section, _)) = self.sections.get(index)
+            && section.levels.start == level
+        {
+            slices.extend(section.blocks.iter().filter_map(|block| {
+                let range = select_overlap(block.get_row_count())?;
+                let source = ChunkSource::Saved(SharedBlock::new(block, None, range.len()));
+                Some(ChunkSlice { source, range })
+            }));
+        }
+        let slices = slices.into_iter();
+        Ok((slices.flat_map(|slice| slice.split_slice(self.chunk_length))).collect())
+    }
+
+    /// Iterates over the resident chunks, each with its entry count.
+    pub fn iterate_resident_chunks(&self) -> impl Iterator<Item = (&[u64], usize)> {
+        (self.resident.iter()).map(|chunk| (&*chunk.packed, chunk.entry_count))
+    }
+
+    /// Appends the new `level`, whose states have `tally`.
+    pub fn push_level<S: StateSpace>(
         &mut self,
-        space: &S,
-        context: &mut S::Context,
+        (space, context): (&S, &mut S::Context),
         level: u32,
         entries: &[u64],
-        total: Option<CountChecksum>,
+        tally: CountChecksum,
     ) {
-        let entry_length = space.get_entry_length();
-        let word_count = space.get_compiled().get_description().word_count;
-        let chunk_length =
-            (MAX_CHUNK_WORDS.div_ceil(entry_length)).min(MAX_UNPACKED_WORDS.div_ceil(word_count));
-        let mut chunks = entries.chunks(chunk_length * entry_length);
-        while let Some(entries) = chunks.next() {
-            let header = ChunkHeader {
+        let length = space.get_entry_length();
+        let entry_count = (entries.len() / length) as u64;
+        let totals = self.get_totals() + Totals { tally, entry_count };
+        for entries in entries.chunks(self.chunk_length * length) {
+            let chunk = ResidentChunk {
                 level,
-                entry_count: (entries.len() / entry_length) as u32,
-                total: total.filter(|_| chunks.len() == 0),
+                entry_count: entries.len() / length,
+                packed: space.pack_entries(context, entries).into(),
+                totals,
             };
-            self.push_chunk(header, space.pack_entries(context, entries), 0);
+            self.resident_bytes += chunk.get_byte_count();
+            self.resident.push_back(chunk);
         }
     }
 
-    fn push_chunk(&mut self, header: ChunkHeader, packed: Box<[u64]>, offset: u64) {
-        self.packed_bytes += count_packed_bytes(&packed);
-        self.chunks.push_chunk(Chunk {
-            header,
-            packed: Some(packed.into()),
-            offset,
-            cumulative_entry_count: self.get_entry_count() + u64::from(header.entry_count),
-        });
+    /// Appends `section`. All earlier levels must be encoded.
+    pub fn push_section(&mut self, section: Arc<Section>) {
+        let (tally, entry_count) = (section.tally, section.count_rows());
+        let totals = self.get_encoded_totals(self.sections.len()) + Totals { tally, entry_count };
+        self.index_bytes += count_index_bytes(&section);
+        self.sections.push((section, totals));
     }
 
-    /// Removes the chunks from `chunk_count` on.
-    pub fn truncate_chunks(&mut self, chunk_count: usize) -> io::Result<()> {
-        let first_removed =
-            (chunk_count < self.saved_count).then(|| self.chunks.read_chunk(chunk_count));
-        let first_removed = first_removed.transpose()?;
-        let removed = self.iterate_packed_chunks(chunk_count);
-        let removed_bytes: usize = removed.map(|(packed, _)| count_packed_bytes(packed)).sum();
-        self.chunks.truncate_chunks(chunk_count)?;
-        if let (Some(segment), Some(chunk)) = (&mut self.segment, first_removed) {
-            segment.length = chunk.offset;
-        }
-        self.packed_bytes -= removed_bytes;
-        self.saved_count = self.saved_count.min(chunk_count);
-        self.evicted_count = self.evicted_count.min(chunk_count);
-        Ok(())
+    fn remove_resident(&mut self, indexes: Range<usize>) {
+        let removed = self.resident.drain(indexes);
+        self.resident_bytes -= removed.map(|it| it.get_byte_count()).sum::<usize>();
+        self.resident.shrink_to(2 * self.resident.len());
     }
 
-    /// Removes all chunks and deletes the files.
-    pub fn clear(&mut self) {
-        self.chunks.clear();
-        self.segment.iter_mut().for_each(RecordFile::remove);
-        (self.saved_count, self.evicted_count, self.packed_bytes) = (0, 0, 0);
+    fn count_encoded_resident(&self) -> usize {
+        self.count_resident_below(self.sections.last().map_or(0, |it| it.0.levels.end))
     }
 
-    /// Appends some of the unsaved chunks to the segment. After an error they stay unsaved.
-    pub fn save_next_chunks<S: StateSpace>(
-        &mut self,
-        space: &S,
-        context: &mut S::Context,
-        importance: Importance,
-    ) -> RoundResult<io::Result<()>> {
-        let (mut records, mut entries, mut byte_count) = (Vec::new(), Vec::new(), 0);
-        for index in self.saved_count..self.get_chunk_count() {
-            let header = self.chunks.read_chunk(index)?.header;
-            let mut record = postcard::to_stdvec(&header).expect("a header is serializable");
-            self.get_chunk(index)?
-                .read_entries(space, context, &mut entries)?;
-            space.encode_entries(context, &entries, &mut record)?;
-            byte_count += record.len();
-            records.push(record);
-            if byte_count >= WRITE_BYTES {
+    pub fn count_unencoded_entries(&self) -> u64 {
+        self.get_entry_count() - self.get_encoded_totals(self.sections.len()).entry_count
+    }
+
+    /// Frees the resident copies of encoded levels.
+    pub fn evict_encoded_levels(&mut self) {
+        self.remove_resident(0..self.count_encoded_resident());
+    }
+
+    /// Returns the resident levels below `level_count` that the next section gets, each with its own totals.
+    fn select_next_levels(&self, level_count: u32, max_shared_length: usize) -> Vec<(u32, Totals)> {
+        let mut previous = self.get_encoded_totals(self.sections.len());
+        let max_count = previous.entry_count + max_shared_length as u64;
+        let mut levels: Vec<(u32, Totals)> = Vec::new();
+        for chunk in self.resident.range(self.count_encoded_resident()..) {
+            if levels.last().is_some_and(|it| it.0 == chunk.level) {
+                continue;
+            }
+            if chunk.level >= level_count
+                || chunk.totals.entry_count > max_count && !levels.is_empty()
+            {
                 break;
             }
+            let mut totals = chunk.totals;
+            totals.tally -= previous.tally;
+            totals.entry_count -= previous.entry_count;
+            levels.push((chunk.level, totals));
+            previous = chunk.totals;
         }
-        let Some(segment) = &mut self.segment else {
-            return Ok(Err(io::ErrorKind::NotFound.into()));
-        };
-        Ok(segment.append_records(&records, importance).map(|offsets| {
-            for offset in offsets {
-                self.chunks.get_resident_chunk_mut(self.saved_count).offset = offset;
-                self.saved_count += 1;
-            }
-        }))
+        levels
     }
 
-    /// Whether a file that holds evicted chunks is missing or truncated.
-    pub fn has_lost_file(&self) -> bool {
-        self.evicted_count > 0 && !self.segment.iter().all(RecordFile::is_present)
-            || self.chunks.has_lost_file()
-    }
-
-    /// Frees the memory of the saved chunks. An error is a failure to write.
-    pub fn evict_chunks(&mut self) -> io::Result<()> {
-        for index in self.evicted_count..self.saved_count {
-            let packed = self.chunks.get_resident_chunk_mut(index).packed.take();
-            self.packed_bytes -= packed.as_deref().map_or(0, count_packed_bytes);
-        }
-        self.evicted_count = self.saved_count;
-        self.chunks.spill_pages(self.evicted_count)
-    }
-
-    /// Adopts the next chunk of the segment, and overwrites `entries` with its entries.
-    pub fn load_chunk<S: StateSpace>(
+    /// Encodes the levels below `level_count`, in blocks of at most `block_length` rows.
+    pub fn encode_levels<S: StateSpace>(
         &mut self,
-        space: &S,
-        context: &mut S::Context,
-        entries: &mut Vec<u64>,
-    ) -> RoundResult<ChunkHeader> {
-        let segment = (self.segment.as_mut()).ok_or(io::Error::from(io::ErrorKind::NotFound))?;
-        let mut end = segment.length;
-        entries.clear();
-        let header = read_chunk(space, context, segment, &mut end, entries)?;
-        let offset = std::mem::replace(&mut segment.length, end);
-        self.push_chunk(header, space.pack_entries(context, entries), offset);
-        self.saved_count += 1;
-        Ok(header)
+        (space, context): (&S, &mut S::Context),
+        level_count: u32,
+        block_length: usize,
+        memory: &Arc<BlockMemory>,
+    ) -> RoundResult {
+        // Reading one level of a section decodes all.
+        let max_shared_length = block_length.min(S::MAX_TASK_LENGTH);
+        loop {
+            let levels = self.select_next_levels(level_count, max_shared_length);
+            let (Some(&(first_level, _)), Some(&(last_level, _))) = (levels.first(), levels.last())
+            else {
+                return Ok(());
+            };
+            let chunks =
+                self.count_resident_below(first_level)..self.count_resident_below(last_level + 1);
+            let totals = levels.iter().fold(Totals::default(), |sum, it| sum + it.1);
+            let length = space.get_entry_length();
+            let mut entries = Vec::with_capacity(totals.entry_count as usize * length);
+            for chunk in self.resident.range(chunks.clone()) {
+                space.unpack_entries(context, &chunk.packed, 0..chunk.entry_count, &mut entries);
+            }
+            let (mut blocks, mut order) =
+                encode_blocks((space, context), &entries, block_length, memory)?;
+            if levels.len() > 1 {
+                let repeat_index = |(index, (_, totals)): (u16, &(u32, Totals))| {
+                    std::iter::repeat_n(index, totals.entry_count as usize)
+                };
+                let indexes = Vec::from_iter((0..).zip(&levels).flat_map(repeat_index));
+                let indexes = Vec::from_iter(order.iter().map(|&row| indexes[row as usize]));
+                blocks.insert(0, encode_level_table(&levels, &indexes, memory));
+                let rows = sort_rows_by_level(&indexes).into_iter();
+                order = rows.map(|row| order[row as usize]).collect();
+            }
+            self.push_section(Arc::new(Section {
+                levels: first_level..last_level + 1,
+                tally: totals.tally,
+                blocks,
+            }));
+            if S::CAN_SPILL_PACKED {
+                self.evict_encoded_levels();
+                continue;
+            }
+            let mut order = &order[..];
+            for chunk in self.resident.range_mut(chunks) {
+                let indexes = order
+                    .split_off(..chunk.entry_count)
+                    .expect("all rows are sorted");
+                let mut sorted = Vec::new();
+                Rows::new(&entries[..], length).gather_rows(indexes, &mut sorted);
+                chunk.packed = space.pack_entries(context, &sorted).into();
+            }
+        }
+    }
+
+    /// Removes the levels from `level_count` on.
+    pub fn truncate_levels<S: StateSpace>(
+        &mut self,
+        (space, context): (&S, &mut S::Context),
+        level_count: u32,
+    ) -> RoundResult {
+        // The first levels of a section that is cut become resident again.
+        let section_count = self.count_sections_below(level_count);
+        let (mut kept_levels, mut next_level) = (Vec::new(), level_count);
+        if let Some((section, _)) = self.sections.get(section_count) {
+            next_level = section.levels.start;
+        }
+        let first_level = next_level.min(level_count);
+        while let Some(level) = self
+            .find_next_level(next_level)?
+            .filter(|&it| it < level_count)
+        {
+            let (mut entries, mut chunk_entries) = (Vec::new(), Vec::new());
+            for chunk in self.list_chunks(level)? {
+                chunk.read_entries(space, context, &mut chunk_entries)?;
+                entries.append(&mut chunk_entries);
+            }
+            let mut tally = self.get_total_below(level + 1)?;
+            tally -= self.get_total_below(level)?;
+            kept_levels.push((level, entries, tally));
+            next_level = level + 1;
+        }
+        self.remove_resident(self.count_resident_below(first_level)..self.resident.len());
+        let removed = self.sections.drain(section_count..);
+        self.index_bytes -= removed.map(|it| count_index_bytes(&it.0)).sum::<usize>();
+        *self.last_table.get_mut() = None;
+        for (level, entries, tally) in kept_levels {
+            self.push_level((space, context), level, &entries, tally);
+        }
+        Ok(())
     }
 }

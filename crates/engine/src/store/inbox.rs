@@ -1,4 +1,4 @@
-//! Messages that wait at a shard for the next round, in memory or on disk.
+//! The transferred entries that wait at a new shard for the next round, in memory or on disk.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,7 +16,7 @@ use crate::space::StateSpace;
 /// The meaning of a message, which is one entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Channel {
-    /// A successor for this level. It waits only if its shard cannot insert it at once.
+    /// A successor for this level. Its shard inserts it at once.
     Successors(u32),
     /// An entry of this level of a shard that moves.
     Transfers(u32),
@@ -30,7 +30,7 @@ const MAX_UNPACKED_BLOCK_COUNT: usize = 16;
 /// The channel and the number of consecutive entries of a block.
 type Run = (Channel, usize);
 
-/// The entries of one channel of successors, or of several channels of transfers.
+/// The entries of one or several channels.
 enum Block {
     Packed(Box<(Vec<Run>, Box<[u64]>)>),
     /// The offset of a record with the runs and the entries.
@@ -46,8 +46,6 @@ pub struct Inbox {
     blocks: BTreeMap<(Channel, u64), Block>,
     next_sequence: u64,
     packed_bytes: usize,
-    /// Of all channels.
-    entry_count: u64,
     spill_file: Option<RecordFile>,
     memory: MemoryAccount,
 }
@@ -60,14 +58,9 @@ impl Inbox {
             blocks: BTreeMap::new(),
             next_sequence: 0,
             packed_bytes: 0,
-            entry_count: 0,
             spill_file,
             memory: MemoryAccount::new(budget),
         }
-    }
-
-    pub fn get_entry_count(&self) -> u64 {
-        self.entry_count
     }
 
     fn account_memory(&mut self) {
@@ -98,7 +91,6 @@ impl Inbox {
         entries: &[u64],
     ) -> RoundResult {
         self.append_open_entries(channel, entries);
-        self.entry_count += (entries.len() / space.get_entry_length()) as u64;
         if (self.open_bytes + size_of_val(entries)) as u64 > self.memory.budget.get_block_bytes() {
             self.create_blocks(space, context, 0)?;
         }
@@ -120,10 +112,7 @@ impl Inbox {
                 let run = self.remove_open_entries(channel).expect("it is open");
                 runs.push((channel, run.len() / space.get_entry_length()));
                 entries.extend(run);
-                let next_channel = self.open_entries.keys().next_back();
-                if !matches!(next_channel, Some(Channel::Transfers(_)))
-                    || previous_bytes - self.open_bytes > 2 * block_bytes
-                {
+                if previous_bytes - self.open_bytes > 2 * block_bytes {
                     break;
                 }
             }
@@ -220,7 +209,6 @@ impl Inbox {
             let block_bytes = self.memory.budget.get_block_bytes() as usize;
             self.create_blocks(space, context, MAX_UNPACKED_BLOCK_COUNT * block_bytes)?;
         }
-        self.entry_count -= (buffer.as_ref().map_or(0, Vec::len) / space.get_entry_length()) as u64;
         match self.get_first_channel() {
             Some(_) => self.account_memory(),
             None => self.clear(),
@@ -250,7 +238,7 @@ impl Inbox {
     pub fn clear(&mut self) {
         self.open_entries.clear();
         self.blocks.clear();
-        (self.open_bytes, self.packed_bytes, self.entry_count) = (0, 0, 0);
+        (self.open_bytes, self.packed_bytes) = (0, 0);
         self.spill_file.iter_mut().for_each(RecordFile::remove);
         self.memory.set_bytes(0);
     }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use fleetcheck_model::{MemoryTracker, memory_shares};
 use parking_lot::{Condvar, Mutex};
 
+use crate::error::RoundError;
 use crate::{EngineError, MemoryLease, Resources};
 
 const GRANULE_DIVISOR: u64 = 1 << 16;
@@ -42,6 +43,7 @@ pub struct MemoryBudget {
     can_spill: bool,
     /// The threads of the current search.
     thread_count: AtomicU64,
+    shard_count: AtomicU64,
     /// Charges are rounded to 2 to this power, which keeps most updates away from the shared counter.
     granule_shift: u32,
     /// The workspace that all threads would need for shards of the size that was seen last.
@@ -68,6 +70,7 @@ impl MemoryBudget {
             spill_threshold,
             can_spill: resources.directory.is_some(),
             thread_count: AtomicU64::new(resources.thread_count as u64),
+            shard_count: AtomicU64::new(1),
             granule_shift: (scale / GRANULE_DIVISOR)
                 .clamp(1, MAX_GRANULE_BYTES)
                 .ilog2(),
@@ -83,6 +86,14 @@ impl MemoryBudget {
 
     pub fn set_thread_count(&self, thread_count: u64) {
         self.thread_count.store(thread_count, Relaxed);
+    }
+
+    pub fn get_shard_count(&self) -> u64 {
+        self.shard_count.load(Relaxed)
+    }
+
+    pub fn set_shard_count(&self, shard_count: usize) {
+        self.shard_count.store(shard_count.max(1) as u64, Relaxed);
     }
 
     pub fn get_available_bytes(&self) -> u64 {
@@ -110,14 +121,27 @@ impl MemoryBudget {
             .min(MAX_BLOCK_BYTES)
     }
 
-    /// Returns the bytes of states that one task may hold, however full the memory is. Other runs can
-    /// lower the spill threshold to 0, which must not cut the work into single entries.
-    pub fn get_working_set_bytes(&self) -> u64 {
+    /// Other runs can lower the spill threshold to 0, which must not cut the work into single entries.
+    fn get_guaranteed_bytes(&self) -> u64 {
         let min_threshold = self.spill_threshold.unwrap_or(self.memory_limit / 4);
-        let threshold = self.get_spill_threshold().max(min_threshold);
-        memory_shares::WORKING_SET
-            .compute_bytes(threshold)
+        self.get_spill_threshold().max(min_threshold)
+    }
+
+    /// Returns the bytes of states that one task may hold, however full the memory is.
+    pub fn get_working_set_bytes(&self) -> u64 {
+        (memory_shares::WORKING_SET.compute_bytes(self.get_guaranteed_bytes()))
             .max(MIN_WORKING_SET_BYTES)
+    }
+
+    /// Returns the memory of one merge of sorted sections.
+    pub fn get_merge_bytes(&self) -> u64 {
+        memory_shares::MERGES.compute_bytes(self.get_guaranteed_bytes()) / self.get_thread_count()
+    }
+
+    /// Returns the size below which a visited set stays in memory under any pressure.
+    pub fn get_min_flushed_bytes(&self) -> u64 {
+        memory_shares::UNFLUSHED_TABLES.compute_bytes(self.get_guaranteed_bytes())
+            / self.get_shard_count()
     }
 
     /// Returns the bytes of states that a task may hold if it starts now.
@@ -221,6 +245,14 @@ impl MemoryTracker for MemoryBudget {
 
     fn should_spill(&self) -> bool {
         self.get_pressure() >= Pressure::Tables
+    }
+}
+
+/// Like [`describe_spill_error`], for a write of blocks that may have to be read first.
+pub fn describe_write_error(error: io::Error) -> RoundError {
+    match error.kind() {
+        io::ErrorKind::InvalidData => error.into(),
+        _ => describe_spill_error(error).into(),
     }
 }
 

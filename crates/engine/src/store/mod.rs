@@ -1,38 +1,40 @@
 //! A member's shards, in memory and on disk.
 
-pub mod archive;
+mod archive;
 pub mod batch_store;
 pub mod block;
 pub mod chain;
 pub mod chain_store;
 pub mod checkpoint;
-mod chunk_index;
+pub mod chunk;
 pub mod copied_run;
 pub mod copies;
 pub mod directory;
+mod encoding;
 pub mod history;
 pub mod inbox;
+mod level_table;
 pub mod memory;
-mod partitions;
+mod merge;
 pub mod record_file;
 mod run;
 pub mod shard;
+mod summaries;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use archive::Archive;
+use block::{Block, BlockMemory};
 use chain_store::ChainStore;
 use directory::RunDirectory;
-use history::History;
 use inbox::Inbox;
-use memory::MemoryBudget;
+use memory::{MemoryBudget, describe_write_error};
 use record_file::RecordFile;
 use shard::Shard;
 
-use crate::search::position::Position;
+use crate::error::RoundResult;
 use crate::search::shard_map::{ChainId, HASH_LIMIT};
 use crate::space::StateSpace;
 
@@ -57,52 +59,39 @@ pub struct Storage {
     pub budget: Arc<MemoryBudget>,
     pub directory: Option<Arc<RunDirectory>>,
     pub chains: Arc<ChainStore>,
+    block_memory: Arc<BlockMemory>,
 }
 
 impl Storage {
+    pub fn new(budget: MemoryBudget, directory: Option<Arc<RunDirectory>>) -> Self {
+        let budget = Arc::new(budget);
+        Self {
+            block_memory: BlockMemory::new(&budget),
+            chains: ChainStore::new(directory.clone()),
+            budget,
+            directory,
+        }
+    }
+
     pub fn create_temporary_file(&self, name: &str) -> Option<RecordFile> {
         Some(RecordFile::create_temporary(self.directory.as_ref()?, name))
     }
 
-    pub fn list_chain_positions(&self) -> Vec<(ChainId, Position)> {
-        Vec::new()
+    /// Moves `blocks` out of memory, unless the run has no directory.
+    fn spill_blocks<'a>(&self, blocks: impl IntoIterator<Item = &'a Arc<Block>>) -> RoundResult {
+        let directory = self.directory.as_ref();
+        (directory.map_or(Ok(()), |it| block::spill_blocks(blocks, it)))
+            .map_err(describe_write_error)
     }
 
-    pub fn remove_chains(&self, _is_obsolete: impl Fn(&ChainId) -> bool) {}
-
+    /// Takes the ownership of the chain `id`. After the shard is dropped, the member holds the chain as a copy.
     pub fn open_shard<S: StateSpace>(&self, space: &Arc<S>, id: ChainId) -> Arc<OwnedShard<S>> {
-        let ChainId {
-            layout: identity,
-            range,
-        } = id;
-        let name = format!(
-            "{:012x}-{:012x}-{identity:x}.segment",
-            range.start, range.end
-        );
-        let segment =
-            (self.directory.as_ref()).map(|directory| RecordFile::new(directory, &name, identity));
-        let create_file =
-            |extension| self.create_temporary_file(&name.replace("segment", extension));
-        let is_sole = range == (0..HASH_LIMIT);
+        let (chain, is_sole) = (self.chains.acquire_chain(&id), id.range == (0..HASH_LIMIT));
+        let inbox_file = self.create_temporary_file(&format!("{:016x}.inbox", fastrand::u64(..)));
         Arc::new(OwnedShard {
-            states: Mutex::new(Shard::new(
-                space,
-                &self.budget,
-                History::new(segment, create_file("index")),
-                // Every level would read the visited set of a sole shard back at once.
-                create_file("table").filter(|_| !is_sole),
-                create_file("archive")
-                    .filter(|_| is_sole && S::CAN_SPILL_PACKED)
-                    .map(Archive::new),
-            )),
-            inbox: Mutex::new(Inbox::new(create_file("inbox"), &self.budget)),
-            range,
+            states: Mutex::new(Shard::new(space, self, chain, is_sole)),
+            inbox: Mutex::new(Inbox::new(inbox_file, &self.budget)),
+            range: id.range,
         })
-    }
-}
-
-impl<S: StateSpace> Drop for OwnedShard<S> {
-    fn drop(&mut self) {
-        self.clear();
     }
 }

@@ -50,12 +50,6 @@ impl RecordFile {
         }
     }
 
-    /// Creates a temporary file whose name is that of this one, followed by `suffix`.
-    pub fn create_sibling(&self, suffix: &str) -> Self {
-        let name = self.path.file_name().unwrap_or_default().to_string_lossy();
-        Self::create_temporary(&self.directory, &format!("{name}{suffix}"))
-    }
-
     /// Appends a record and returns its offset.
     pub fn append_record(&mut self, payload: &[u8], importance: Importance) -> io::Result<u64> {
         Ok(self.append_records(&[payload], importance)?[0])
@@ -105,16 +99,6 @@ impl RecordFile {
             file,
             size,
         })
-    }
-
-    /// Whether the file is long enough for the records of this view.
-    pub fn is_present(&self) -> bool {
-        self.length == 0 || self.measure_size() >= self.length
-    }
-
-    /// Returns the bytes of the file, whatever view wrote them, or 0 if it is missing.
-    pub fn measure_size(&self) -> u64 {
-        self.path.metadata().map_or(0, |metadata| metadata.len())
     }
 
     pub fn synchronize(&self) -> io::Result<()> {

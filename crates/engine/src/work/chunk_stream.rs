@@ -1,4 +1,4 @@
-//! Reads the chunks of several histories by ascending level, with memory only for one per shard.
+//! Reads the chunks of several histories by ascending level.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -7,51 +7,40 @@ use std::sync::Arc;
 
 use crate::space::StateSpace;
 use crate::store::OwnedShard;
-use crate::store::history::{ChunkSlice, History};
+use crate::store::chunk::ChunkSlice;
 
 pub struct ChunkStream<'a, S: StateSpace> {
     shards: &'a [Arc<OwnedShard<S>>],
-    /// The level, the shard index and the chunk index of the next chunk of each shard.
-    next_chunks: BinaryHeap<Reverse<(u32, usize, usize)>>,
-    /// The chunks of all `shards`.
-    pub chunk_count: usize,
+    /// The next level of each shard, with the index of the shard.
+    next_levels: BinaryHeap<Reverse<(u32, usize)>>,
+    /// A level, and its remaining chunks in one shard.
+    current: (u32, std::vec::IntoIter<ChunkSlice>),
 }
 
 impl<'a, S: StateSpace> ChunkStream<'a, S> {
     pub fn new(shards: &'a [Arc<OwnedShard<S>>]) -> io::Result<Self> {
-        let mut stream = Self {
+        let mut next_levels = BinaryHeap::new();
+        for (index, shard) in shards.iter().enumerate() {
+            let level = shard.states.lock().history.find_next_level(0)?;
+            next_levels.extend(level.map(|level| Reverse((level, index))));
+        }
+        Ok(Self {
             shards,
-            next_chunks: BinaryHeap::new(),
-            chunk_count: 0,
-        };
-        for (shard_index, shard) in shards.iter().enumerate() {
-            let history = &shard.states.lock().history;
-            stream.chunk_count += history.get_chunk_count();
-            stream.queue_chunk(history, shard_index, 0)?;
-        }
-        Ok(stream)
-    }
-
-    fn queue_chunk(
-        &mut self,
-        history: &History,
-        shard_index: usize,
-        index: usize,
-    ) -> io::Result<()> {
-        if index < history.get_chunk_count() {
-            let level = history.get_chunk_level(index)?;
-            self.next_chunks.push(Reverse((level, shard_index, index)));
-        }
-        Ok(())
+            next_levels,
+            current: Default::default(),
+        })
     }
 
     /// Returns the next chunk with its level.
     pub fn take_chunk(&mut self) -> io::Result<Option<(u32, ChunkSlice)>> {
-        let Some(Reverse((level, shard_index, index))) = self.next_chunks.pop() else {
-            return Ok(None);
-        };
-        let history = &self.shards[shard_index].states.lock().history;
-        self.queue_chunk(history, shard_index, index + 1)?;
-        Ok(Some((level, history.get_chunk(index)?)))
+        if self.current.1.len() == 0
+            && let Some(Reverse((level, index))) = self.next_levels.pop()
+        {
+            let history = &self.shards[index].states.lock().history;
+            self.current = (level, history.list_chunks(level)?.into_iter());
+            let next_level = history.find_next_level(level + 1)?;
+            (self.next_levels).extend(next_level.map(|level| Reverse((level, index))));
+        }
+        Ok(self.current.1.next().map(|chunk| (self.current.0, chunk)))
     }
 }

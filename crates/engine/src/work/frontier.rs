@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use parking_lot::Mutex;
 
 use crate::space::StateSpace;
-use crate::store::history::{ChunkSlice, ChunkSource};
+use crate::store::chunk::{ChunkSlice, ChunkSource};
 use crate::store::memory::MemoryAccount;
 
 const TASK_LENGTH: usize = 256;

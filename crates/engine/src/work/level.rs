@@ -23,30 +23,16 @@ use crate::search::step::LevelStep;
 use crate::search::width::{get_widening_threshold, predicts_wide_level};
 use crate::space::{Form, StateSpace, Visit};
 use crate::store::OwnedShard;
-use crate::store::history::ChunkSlice;
+use crate::store::chunk::ChunkSlice;
 use crate::store::inbox::Channel;
 use crate::store::memory::{MemoryAccount, Pressure};
-use crate::store::shard::Shard;
 
 /// A search on a single shard ends its round after about this many entries, so that it reports
 /// progress, plans and saves checkpoints.
 const MAX_NARROW_ENTRIES: u64 = 1 << 14;
 const MAX_NARROW_TIME: std::time::Duration = std::time::Duration::from_millis(20);
 
-/// Inserts the successors for `level` that wait in the inbox of `shard`, and counts all as received.
-pub fn receive_successors<S: StateSpace>(
-    state: &mut ThreadState<S>,
-    states: &mut Shard<S>,
-    shard: &OwnedShard<S>,
-    level: u32,
-) -> RoundResult {
-    let channel = Channel::Successors(level);
-    states.insert_inbox(&mut state.context, &mut shard.inbox.lock(), channel)?;
-    state.router.received.count += states.take_inserted_count();
-    Ok(())
-}
-
-/// Inserts what waits in the inbox of `shard`, and closes `level`. Returns it with its entries. If it
+/// Closes `level` of `shard`. Returns it with its entries. If it
 /// `may_pause`, it returns `None` when garbage should be collected first.
 fn close_level<S: StateSpace>(
     state: &mut ThreadState<S>,
@@ -61,7 +47,7 @@ fn close_level<S: StateSpace>(
         states.get_level_count()
     );
     let _workspace = states.reserve_workspace();
-    receive_successors(state, &mut states, shard, level)?;
+    state.router.received.count += states.take_inserted_count();
     let context = &mut state.context;
     if may_pause && !states.prepare_level(context)? {
         return Ok(None);
@@ -189,8 +175,8 @@ pub fn close_shards<S: StateSpace>(round: &mut Round<S>, level: u32) -> RoundRes
     let (space, shards) = (round.destinations.space, &round.destinations.shards.owned);
     let is_open = |shard: &&Arc<OwnedShard<S>>| shard.states.lock().get_level_count() <= level;
     let mut pending = Vec::from_iter(shards.iter().rev().filter(is_open));
-    // The loaded visited sets are taken first, so that they make room for the spilled ones.
-    pending.sort_by_cached_key(|shard| shard.states.lock().is_loaded());
+    // The cold shards are taken first, since they take longer.
+    pending.sort_by_cached_key(|shard| !shard.states.lock().is_warm());
     let pending = Mutex::new(pending);
     let shard_count = pending.lock().len();
     (round.threads).run_until_idle(shard_count, round.destinations, |state| {

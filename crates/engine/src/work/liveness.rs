@@ -16,8 +16,8 @@ use crate::error::{Interruption, RoundError, RoundResult};
 use crate::search::report::Traffic;
 use crate::space::StateSpace;
 use crate::store::batch_store::RoundBatches;
+use crate::store::chunk::ChunkSlice;
 use crate::store::directory::Importance;
-use crate::store::history::ChunkSlice;
 use crate::store::memory::{MemoryAccount, Pressure, describe_spill_error};
 use crate::store::record_file::RecordFile;
 

@@ -137,7 +137,7 @@ impl<S: StateSpace> ShardExecutor<S> {
         }
         // After a failed read other files are likely to be lost too, and finding them one by one
         // would cost a recovery each.
-        self.shards.clear_owned_shards();
+        self.shards.recover_owned_shards();
         self.data_loss_count += 1;
         if self.data_loss_count > MAX_DATA_LOSS_COUNT {
             return Err(EngineError::Exhausted(format!(
@@ -267,7 +267,7 @@ impl<S: StateSpace> ShardExecutor<S> {
         self.shards.retired.clear();
         // A loss that shows only later would cost another recovery.
         if (self.shards.owned.iter()).any(|shard| shard.states.lock().has_lost_file()) {
-            self.shards.clear_owned_shards();
+            self.shards.recover_owned_shards();
         }
         self.numbers = LevelNumbers::default();
         let hooks = &self.shards.space.get_compiled().problem.hooks;
@@ -339,22 +339,12 @@ impl<S: StateSpace> ShardExecutor<S> {
             return Ok(());
         }
         self.shards.retired.clear();
-        self.load_shards(input, &opened)
+        self.check_positions(input, &opened)
     }
 
-    /// Loads the `opened` shards, and checks that all owned ones have the positions of the map.
-    fn load_shards(&mut self, input: RoundInput, opened: &[Arc<OwnedShard<S>>]) -> RoundResult {
-        let result = self.open_round(None, None, |round| {
-            round.run_tasks(opened, |state, shard| {
-                shard.states.lock().load(&mut state.context)
-            })
-        });
+    /// Checks that the owned shards, of which some were just `opened`, have the positions of the map.
+    fn check_positions(&mut self, input: RoundInput, opened: &[Arc<OwnedShard<S>>]) -> RoundResult {
         let is_opened = |shard: &_| opened.iter().any(|other| Arc::ptr_eq(shard, other));
-        if result.is_err() {
-            self.shards.owned.retain(|shard| !is_opened(shard));
-            self.shards.map = Arc::default();
-        }
-        result?;
         let assignments = (input.search.map.shards.iter()).filter(|it| it.owner == input.member);
         // A late copy may have added a level since the inventory.
         let is_expected = |(shard, assignment): (&Arc<OwnedShard<S>>, &Assignment)| {

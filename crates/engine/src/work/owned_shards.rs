@@ -12,7 +12,7 @@ use crate::search::position::Position;
 use crate::search::report::ChainInventory;
 use crate::search::shard_map::{ChainId, ShardMap};
 use crate::space::StateSpace;
-use crate::store::history::ChunkSlice;
+use crate::store::chunk::ChunkSlice;
 use crate::store::{OwnedShard, Storage};
 
 pub struct OwnedShards<S: StateSpace> {
@@ -54,7 +54,7 @@ impl<S: StateSpace> OwnedShards<S> {
 
     /// Lists the owned shards, and the other chains of the member.
     pub fn list_chains(&self) -> Vec<ChainInventory> {
-        let held = self.storage.list_chain_positions().into_iter();
+        let held = self.storage.chains.list_positions().into_iter();
         let mut chains = HashMap::from_iter(held.map(|(id, position)| (id, (position, false))));
         for shard in &self.owned {
             let position = shard.states.lock().get_position();
@@ -91,14 +91,18 @@ impl<S: StateSpace> OwnedShards<S> {
                 shard
             }));
         }
+        self.storage.budget.set_shard_count(self.owned.len());
         self.retired.extend(previous.into_values());
         self.retired.sort_by_key(|shard| shard.range.start);
         opened
     }
 
-    /// Empties the shards and deletes their chains.
-    pub fn clear_owned_shards(&mut self) {
-        self.owned.iter().for_each(|shard| shard.clear());
+    /// Lowers each shard to the intact part of its chain.
+    pub fn recover_owned_shards(&mut self) {
+        for shard in &self.owned {
+            shard.states.lock().recover_from_chain();
+            shard.inbox.lock().clear();
+        }
     }
 
     pub fn commit_position(&self, position: Position) {

@@ -17,7 +17,7 @@ use crate::search::merge::Merge;
 use crate::space::StateSpace;
 use crate::store::OwnedShard;
 use crate::store::batch_store::RoundBatches;
-use crate::store::history::{ChunkSlice, ChunkSource};
+use crate::store::chunk::{ChunkSlice, ChunkSource};
 
 /// Short tasks at the end of a level let the threads finish together.
 const TASKS_PER_THREAD: usize = 16;
@@ -107,18 +107,27 @@ impl<S: StateSpace> Round<'_, S> {
         let entry_count: usize = chunks.iter().map(|chunk| chunk.range.len()).sum();
         let task_count = TASKS_PER_THREAD * self.threads.pool.get_thread_count();
         let task_length = (entry_count / task_count).clamp(S::MIN_TASK_LENGTH, S::MAX_TASK_LENGTH);
+        let blocks = Vec::from_iter(chunks.chunk_by(ChunkSlice::shares_block).map(|chunks| {
+            // Each task of saved sets decodes its block.
+            let is_whole =
+                !S::CAN_SPILL_PACKED && matches!(chunks[0].source, ChunkSource::Saved(_));
+            let length = if is_whole { usize::MAX } else { task_length };
+            Vec::from_iter(
+                chunks
+                    .iter()
+                    .flat_map(|chunk| chunk.clone().split_slice(length)),
+            )
+        }));
+        // The first task of a saved block decodes it. So neighbors have different blocks, or all threads would wait.
         let mut slices = Vec::new();
-        for ChunkSlice { source, range } in chunks {
-            let is_saved = matches!(source, ChunkSource::Saved(..));
-            let length = if is_saved {
-                range.len().max(1)
-            } else {
-                task_length
-            };
-            slices.extend(range.clone().step_by(length).map(|start| ChunkSlice {
-                source: source.clone(),
-                range: start..range.end.min(start + length),
-            }));
+        for blocks in blocks.chunks(self.threads.pool.get_thread_count()) {
+            if (blocks.iter().flatten()).all(|it| matches!(it.source, ChunkSource::Packed(_))) {
+                slices.extend(blocks.iter().flatten().cloned());
+                continue;
+            }
+            for index in 0..blocks.iter().map(Vec::len).max().unwrap_or(0) {
+                slices.extend(blocks.iter().filter_map(|block| block.get(index)).cloned());
+            }
         }
         slices
     }

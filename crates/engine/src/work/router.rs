@@ -366,33 +366,21 @@ impl MessageRouter {
                     .unwrap_or_else(|| space.get_entry_length())) as u64
         };
         if let Some(shard) = destinations.shards.owned.get(index) {
-            let mut states = None;
-            if matches!(channel, Channel::Successors(_))
-                && destinations.budget.update_pressure()? < Pressure::Tables
-            {
-                states =
+            let mut knows_new_rows = false;
+            if matches!(channel, Channel::Successors(_)) {
+                let states =
                     (shard.states.try_lock()).or_else(|| may_wait.then(|| shard.states.lock()));
-                if states.is_none() {
+                let Some(mut states) = states else {
                     return Ok(false);
-                }
-            }
-            let states = states.filter(|states| states.accepts_entries());
-            let is_inserted = states.is_some();
-            match states {
-                Some(mut states) => {
-                    // No recovery would remove the states of another level.
-                    ensure!(
-                        channel == Channel::Successors(states.get_level_count()),
-                        "a shard with {} levels received {channel:?}",
-                        states.get_level_count()
-                    );
-                    states.insert_entries(context, rows)?
-                }
-                None => (shard.inbox.lock()).push_buffer(space, context, channel, rows)?,
+                };
+                states.insert_entries(context, rows)?;
+                knows_new_rows = states.is_warm();
+            } else {
+                (shard.inbox.lock()).push_buffer(space, context, channel, rows)?;
             }
             match &mut self.frontier {
                 Some(frontier)
-                    if is_inserted && destinations.budget.get_pressure() == Pressure::None =>
+                    if knows_new_rows && destinations.budget.get_pressure() == Pressure::None =>
                 {
                     frontier.record_insertion(index, rows, space.list_new_rows(context));
                 }

@@ -27,7 +27,7 @@ fn list_copied_shards<S: StateSpace>(
 ) -> Vec<u32> {
     let mut indexes = Vec::from_iter(search.moves.iterate_incoming_shards(member));
     if !indexes.is_empty() {
-        let positions = HashMap::from_iter(shards.storage.list_chain_positions());
+        let positions = HashMap::from_iter(shards.storage.chains.list_positions());
         let boundaries = search.ledger.sharding.compute_boundary_digest();
         indexes.retain(|&index| {
             let id = shards.create_chain_id(&search.map.shards[index as usize].range);
@@ -79,10 +79,10 @@ pub fn run_step<S: StateSpace>(
             StepResult::Level(report)
         }
         RoundStep::Stop | RoundStep::Stopped(_) => StepResult::None,
-        RoundStep::Commit { previous } => {
+        RoundStep::Commit { .. } => {
             round.visit_shards(|state, shard| {
-                let mut states = shard.states.lock();
-                level::receive_successors(state, &mut states, shard, previous.level + 1)
+                state.router.received.count += shard.states.lock().take_inserted_count();
+                Ok(())
             })?;
             let position = input.search.saves.positions[0];
             StepResult::Copies(list_copied_shards(destinations.shards, input, position))

@@ -1,5 +1,7 @@
 //! A thread's tasks when shards split or move. The ledger checks a transfer like any traffic.
 
+use std::sync::Arc;
+
 use parking_lot::Mutex;
 
 use super::chunk_stream::ChunkStream;
@@ -30,17 +32,21 @@ pub fn split_shard_into_parts<S: StateSpace>(
     destinations: &Destinations<S>,
 ) -> RoundResult<Vec<ShardPart>> {
     let (space, history) = (destinations.space, &shard.states.lock().history);
-    let indexes = history.count_chunks_below(first_level)?..history.get_chunk_count();
     let mut remaining_count =
         history.get_entry_count() - history.count_entries_below(first_level)?;
     let stride = remaining_count.div_ceil(MAX_SAMPLE_COUNT);
     let (mut placements, mut entries, mut position) = (Vec::new(), Vec::new(), 0..);
     let mut hashes = Vec::new();
-    for index in indexes.filter(|_| remaining_count / 2 > part_size) {
+    let (mut chunks, mut next_level) = (Vec::new(), first_level);
+    while remaining_count > 2 * part_size
+        && let Some(level) = history.find_next_level(next_level)?
+    {
+        chunks.extend(history.list_chunks(level)?);
+        next_level = level + 1;
+    }
+    for chunk in chunks {
         space.get_compiled().check_abort()?;
-        history
-            .get_chunk(index)?
-            .read_entries(space, context, &mut entries)?;
+        chunk.read_entries(space, context, &mut entries)?;
         space.hash_cores(context, &entries, &mut hashes);
         for (&hash, _) in
             (hashes.iter().zip(&mut position)).filter(|(_, position)| position % stride == 0)
@@ -81,10 +87,11 @@ pub fn redistribute_shards<S: StateSpace>(round: &mut Round<S>) -> RoundResult {
         Ok(())
     })?;
     // A change of level flushes every buffer, so all shards go through the levels together.
-    let chunks = ChunkStream::new(retired)?;
-    let (chunk_count, chunks) = (chunks.chunk_count, Mutex::new(chunks));
+    let chunks = Mutex::new(ChunkStream::new(retired)?);
+    let count_entries = |shard: &Arc<OwnedShard<S>>| shard.states.lock().history.get_entry_count();
+    let entry_count: u64 = retired.iter().map(count_entries).sum();
     let take_chunk = || Ok(chunks.lock().take_chunk()?);
-    round.run_task_stream(chunk_count, take_chunk, |state, (level, chunk)| {
+    round.run_task_stream(entry_count as usize, take_chunk, |state, (level, chunk)| {
         let (context, mut entries) = (&mut state.context, Vec::new());
         chunk.read_entries(destinations.space, context, &mut entries)?;
         let channel = Channel::Transfers(level);

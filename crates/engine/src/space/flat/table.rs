@@ -21,6 +21,8 @@ struct OpenLevel {
     blocks: Vec<Box<[u64]>>,
     block_bytes: usize,
     entries: Vec<u64>,
+    /// The first entries of `blocks` and then `entries`, which have been saved.
+    saved_count: usize,
     /// Holds the entries instead, if they have origins.
     least_entries: LeastRows<ORIGIN_WORD_COUNT>,
 }
@@ -28,13 +30,9 @@ struct OpenLevel {
 impl StateTable {
     pub fn new(codecs: &Codecs, capacity: usize) -> Self {
         let widths = codecs.get_current().estimate_column_widths().collect();
-        Self::from_keys(codecs.get_current_index(), KeyTable::new(widths, capacity))
-    }
-
-    pub fn from_keys(codec_index: usize, keys: KeyTable) -> Self {
         Self {
-            codec_index,
-            keys,
+            codec_index: codecs.get_current_index(),
+            keys: KeyTable::new(widths, capacity),
             open_level: OpenLevel::default(),
         }
     }
@@ -94,6 +92,31 @@ impl StateTable {
         key_length: usize,
     ) {
         (self.open_level.least_entries).merge_rows(entries, new_rows, key_length);
+    }
+
+    /// Returns the entries of the open level, which have `stride` words, that are new or changed since they were saved.
+    pub fn list_unsaved_entries(&self, stride: usize) -> Vec<u64> {
+        let level = &self.open_level;
+        let (mut entries, mut skipped_count) = (
+            level.least_entries.list_changed_rows(stride),
+            level.saved_count,
+        );
+        let packed_count: usize = level.blocks.iter().map(|block| block[0] as usize).sum();
+        entries.reserve_exact(packed_count * stride + level.entries.len() - skipped_count * stride);
+        for block in &level.blocks {
+            let start = skipped_count.min(block[0] as usize);
+            unpack_rows(block, stride, start..block[0] as usize, &mut entries);
+            skipped_count -= start;
+        }
+        entries.extend_from_slice(&level.entries[skipped_count * stride..]);
+        entries
+    }
+
+    pub fn mark_entries_saved(&mut self, stride: usize) {
+        let level = &mut self.open_level;
+        let packed_count: usize = level.blocks.iter().map(|block| block[0] as usize).sum();
+        level.saved_count = packed_count + level.entries.len() / stride;
+        level.least_entries.mark_rows_unchanged(stride);
     }
 
     /// Returns the entries of the open level, which have `stride` words, and empties it.

@@ -304,6 +304,20 @@ impl StateSpace for LayeredSpace {
         Ok(table.insert_entries(&mut context.sets, entries)?)
     }
 
+    fn list_unsaved_entries(&self, table: &CoreTable) -> Vec<u64> {
+        table.list_unsaved_entries()
+    }
+
+    fn mark_entries_saved(&self, table: &mut CoreTable) {
+        table.mark_entries_saved();
+    }
+
+    fn list_visited_entries(&self, table: &CoreTable) -> Vec<u64> {
+        let entries = table.get_entries().chunks_exact(self.get_entry_length());
+        let entries = entries.filter(|entry| !split_entry(entry).1.is_empty());
+        entries.flatten().copied().collect()
+    }
+
     fn prepare_level(
         &self,
         context: &mut LayeredContext,
@@ -397,25 +411,6 @@ impl StateSpace for LayeredSpace {
             push_entry(entries, core, set);
             Ok(())
         })
-    }
-
-    fn encode_table(
-        &self,
-        context: &mut LayeredContext,
-        table: &CoreTable,
-    ) -> RoundResult<Vec<u8>> {
-        let mut bytes = Vec::new();
-        self.encode_entries(context, table.get_entries(), &mut bytes)?;
-        Ok(bytes)
-    }
-
-    fn decode_table(&self, context: &mut LayeredContext, bytes: &[u8]) -> RoundResult<CoreTable> {
-        let mut table = self.create_table();
-        codec::decode_sets(&mut context.sets, &self.core_mask, bytes, |core, set| {
-            table.add_core(core, set);
-            Ok(())
-        })?;
-        Ok(table)
     }
 
     fn unpack_cores(&self, _: &mut LayeredContext, entries: &[u64], cores: &mut Vec<u64>) {

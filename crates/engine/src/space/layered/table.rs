@@ -43,6 +43,8 @@ pub struct CoreTable {
     open_indexes: Vec<u32>,
     /// The first of them whose arrivals are closed already, and include the visited set.
     closed_count: usize,
+    /// For each core, whether its arrivals have changed since they were saved.
+    is_unsaved: Vec<bool>,
 }
 
 impl CoreTable {
@@ -53,6 +55,7 @@ impl CoreTable {
             indexes: HashTable::new(),
             open_indexes: Vec::new(),
             closed_count: 0,
+            is_unsaved: Vec::new(),
         }
     }
 
@@ -64,6 +67,7 @@ impl CoreTable {
     pub fn get_byte_count(&self) -> usize {
         8 * self.entries.capacity()
             + 4 * self.open_indexes.capacity()
+            + self.is_unsaved.capacity()
             + self.indexes.allocation_size()
     }
 
@@ -96,6 +100,7 @@ impl CoreTable {
     pub fn add_core(&mut self, core: &[u64], visited: SetId) -> u32 {
         let index = u32::try_from(self.indexes.len()).expect("a shard has under 2^32 cores");
         push_entry(&mut self.entries, core, visited);
+        self.is_unsaved.push(false);
         let (entries, length) = (&self.entries, self.entry_length);
         self.indexes
             .insert_unique(compute_table_hash(core), index, |&index| {
@@ -121,8 +126,22 @@ impl CoreTable {
             } else {
                 self.store_sets(index, [visited, sets.unite(arrivals, set)?]);
             }
+            self.is_unsaved[index as usize] |= self.get_sets(index)[1] != arrivals;
         }
         Ok(())
+    }
+
+    /// Returns each core whose arrivals have changed, with all of them.
+    pub fn list_unsaved_entries(&self) -> Vec<u64> {
+        let mut entries = Vec::new();
+        for &index in (self.open_indexes.iter()).filter(|&&index| self.is_unsaved[index as usize]) {
+            push_entry(&mut entries, self.get_core(index), self.get_sets(index)[1]);
+        }
+        entries
+    }
+
+    pub fn mark_entries_saved(&mut self) {
+        (self.open_indexes.iter()).for_each(|&index| self.is_unsaved[index as usize] = false);
     }
 
     /// Closes the arrivals of the next open core under the steps within it. Returns false if none is left.

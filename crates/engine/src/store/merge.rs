@@ -1,0 +1,135 @@
+//! Merges sections of flat states, in memory that does not depend on their sizes or their number.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use fleetcheck_flat::{Merger, RankedRows, RowFormat};
+
+use super::Storage;
+use super::block::{Block, Section};
+use super::encoding::{
+    decode_ranked_rows, encode_ranked_rows, estimate_row_bytes, get_block_length,
+};
+use crate::error::RoundResult;
+use crate::space::{KeyForm, StateSpace};
+
+/// More sections are merged in several passes.
+const MAX_INCLUDED_COUNT: usize = 16;
+/// The memory of a window with its copies, as a multiple of that of its rows.
+const WINDOW_FACTOR: usize = 6;
+/// A longer window leaves the processor's cache.
+const MAX_WINDOW_LENGTH: usize = 1 << 17;
+
+/// Collects the blocks of a section, and moves them to disk whenever they are large.
+pub struct SectionWriter<'a> {
+    storage: &'a Storage,
+    block_length: usize,
+    blocks: Vec<Arc<Block>>,
+    spilled_count: usize,
+}
+
+impl<'a> SectionWriter<'a> {
+    pub fn new(space: &impl StateSpace, storage: &'a Storage) -> Self {
+        Self {
+            storage,
+            block_length: get_block_length(space, &storage.budget),
+            blocks: Vec::new(),
+            spilled_count: 0,
+        }
+    }
+
+    /// `rows` follow the earlier ones.
+    pub fn append_rows(&mut self, rows: &RankedRows) -> RoundResult {
+        let blocks = encode_ranked_rows(rows, self.block_length, &self.storage.block_memory);
+        self.blocks.extend(blocks);
+        let resident = &self.blocks[self.spilled_count..];
+        let byte_count: u64 = resident.iter().map(|block| block.header.length).sum();
+        if byte_count > self.storage.budget.get_merge_bytes() / 4 {
+            self.storage.spill_blocks(resident)?;
+            self.spilled_count = self.blocks.len();
+        }
+        Ok(())
+    }
+
+    pub fn into_section(self) -> Section {
+        Section::from_blocks(self.blocks)
+    }
+}
+
+pub struct SectionMerger<'a, S> {
+    space: &'a S,
+    storage: &'a Storage,
+    format: RowFormat,
+    rank_length: usize,
+}
+
+impl<'a, S: StateSpace> SectionMerger<'a, S> {
+    /// Creates a merger that keeps the payloads of `form`.
+    pub fn new(space: &'a S, storage: &'a Storage, form: KeyForm) -> Self {
+        Self {
+            space,
+            storage,
+            format: form.get_format(),
+            rank_length: form.rank_length,
+        }
+    }
+
+    pub fn without_payloads(mut self) -> Self {
+        (self.format.payload_length, self.rank_length) = (0, 0);
+        self
+    }
+
+    /// Calls `visit` with ascending windows of the states of `included` that `excluded` lacks. The memory grows
+    /// only with the number of `excluded` sections.
+    pub fn visit_difference(
+        &self,
+        included: &[Arc<Section>],
+        excluded: &[Arc<Section>],
+        mut visit: impl FnMut(&RankedRows) -> RoundResult,
+    ) -> RoundResult {
+        let mut included = Vec::from(included);
+        included.sort_by_cached_key(|section| section.count_rows());
+        let mut included = VecDeque::from(included);
+        while included.len() > MAX_INCLUDED_COUNT {
+            let count = (included.len() - MAX_INCLUDED_COUNT + 1).min(MAX_INCLUDED_COUNT);
+            let union = self.unite_sections(&Vec::from_iter(included.drain(..count)))?;
+            included.push_back(union);
+        }
+        let key_format = RowFormat {
+            payload_length: 0,
+            ..self.format.clone()
+        };
+        let sides = [
+            (&*included.make_contiguous(), &self.format),
+            (excluded, &key_format),
+        ];
+        let streams = sides.map(|(sections, format)| {
+            Vec::from_iter(sections.iter().map(|section| {
+                (section.iterate_row_blocks()).map(move |block| decode_ranked_rows(block, format))
+            }))
+        });
+        let row_bytes = WINDOW_FACTOR * estimate_row_bytes(&self.format);
+        let window_length = self.storage.budget.get_merge_bytes() as usize / row_bytes;
+        let window_length = window_length.min(MAX_WINDOW_LENGTH);
+        let mut merger = Merger::new(
+            self.format.clone(),
+            self.rank_length,
+            window_length,
+            streams,
+        );
+        while let Some(window) = merger.merge_window()? {
+            self.space.get_compiled().check_abort()?;
+            visit(&window)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the union of `sections`, which is on disk if memory is short.
+    pub fn unite_sections(&self, sections: &[Arc<Section>]) -> RoundResult<Arc<Section>> {
+        let mut writer = SectionWriter::new(self.space, self.storage);
+        self.visit_difference(sections, &[], |rows| writer.append_rows(rows))?;
+        let section = writer.into_section();
+        self.storage.spill_blocks(&section.blocks)?;
+        Ok(Arc::new(section))
+    }
+}

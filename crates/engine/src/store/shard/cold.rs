@@ -1,0 +1,182 @@
+//! Closes and audits the levels of a cold shard, or makes it warm.
+
+use std::sync::Arc;
+
+use fleetcheck_model::memory_shares;
+
+use super::Shard;
+use crate::CountChecksum;
+use crate::error::{RoundResult, ensure};
+use crate::search::levels::Level;
+use crate::search::report::AuditReport;
+use crate::space::{KeyForm, StateSpace};
+use crate::store::block::Section;
+use crate::store::encoding::decode_entries;
+use crate::store::memory::Pressure;
+use crate::store::merge::{SectionMerger, SectionWriter};
+
+/// Inserting a state into a visited set costs as much as scanning it this many times.
+const SCANS_PER_INSERTION: u64 = 8;
+/// A merge costs at least as much as scanning this many rows.
+const MIN_SCANNED_COUNT: u64 = 1 << 16;
+/// The memory of a merge for each of its rows, if they all fit.
+const MERGE_BYTES_PER_ROW: u64 = 128;
+
+fn get_key_form(space: &impl StateSpace) -> KeyForm<'_> {
+    (space.get_key_form()).expect("a shard of sets becomes warm before it is closed or audited")
+}
+
+impl<S: StateSpace> Shard<S> {
+    fn count_candidates(&self) -> u64 {
+        let encoded_count: u64 = self.candidates.iter().map(|it| it.count_rows()).sum();
+        encoded_count + self.count_open_entries()
+    }
+
+    pub(super) fn estimate_merge_bytes(&self) -> u64 {
+        let row_count = self.history.get_entry_count() + self.count_candidates();
+        (MERGE_BYTES_PER_ROW * row_count).min(self.storage.budget.get_merge_bytes())
+    }
+
+    /// Makes a shard with candidates warm if it cannot merge them, or if it fits in memory and its scans have cost as
+    /// much as that will.
+    pub(super) fn warm_if_profitable(&mut self, context: &mut S::Context) -> RoundResult {
+        if self.is_warm || !self.has_open_entries && self.candidates.is_empty() {
+            return Ok(());
+        }
+        let (budget, closed_count) = (&self.storage.budget, self.history.get_entry_count());
+        let open_count = self.count_candidates();
+        let is_profitable =
+            match (self.space).estimate_table_bytes(closed_count + open_count, open_count) {
+                Some(bytes) if !self.uses_archive() => {
+                    let max_bytes =
+                        memory_shares::HISTORY_SPILLING.compute_bytes(budget.get_spill_threshold());
+                    budget.get_pressure() == Pressure::None
+                        && bytes
+                            <= budget
+                                .get_undivided_bytes()
+                                .min(max_bytes / budget.get_shard_count())
+                        && self.scanned_count + closed_count.max(MIN_SCANNED_COUNT)
+                            >= SCANS_PER_INSERTION * closed_count
+                }
+                _ => true,
+            };
+        match is_profitable {
+            true => self.warm_table(context),
+            false => Ok(()),
+        }
+    }
+
+    /// Inserts the closed levels and all candidates into a new visited set. After an error the shard is still cold.
+    pub(super) fn warm_table(&mut self, context: &mut S::Context) -> RoundResult {
+        self.encode_candidates(context)?;
+        self.reset_table();
+        let result = self.insert_sections(context);
+        result.inspect_err(|_| self.reset_table())?;
+        self.is_warm = true;
+        self.account_memory();
+        Ok(())
+    }
+
+    fn insert_sections(&mut self, context: &mut S::Context) -> RoundResult {
+        self.encode_levels(context, self.level_count)?;
+        let (space, mut entries) = (Arc::clone(&self.space), Vec::new());
+        // An archive indexes the sections of the history.
+        let sections = match self.uses_archive() {
+            true => self.history.iterate_sections(0).cloned().collect(),
+            false => self.summaries.list_sections(&self.history),
+        };
+        let mut inserted = CountChecksum::default();
+        for (section, section_count) in sections.iter().zip(1..) {
+            for block in section.iterate_row_blocks() {
+                space.get_compiled().check_abort()?;
+                decode_entries((&*space, context), block, false, &mut entries)?;
+                space.insert_entries(context, &mut self.table, &entries)?;
+                let new_entries = space.close_level(context, &mut self.table, true)?;
+                inserted += space.checksum_entries(context, &new_entries)?;
+                self.account_memory();
+            }
+            if let Some(max_bytes) = self.get_generation_bytes() {
+                self.archive_table(context, section_count, max_bytes)?;
+            }
+        }
+        ensure!(
+            inserted == self.history.get_total(),
+            "ledger imbalance: the blocks of a shard hold {inserted:?}, but its levels {:?}",
+            self.history.get_total()
+        );
+        self.closed_table_count = space.count_table_entries(&self.table);
+        for block in self.candidates.iter().flat_map(|section| &section.blocks) {
+            space.get_compiled().check_abort()?;
+            decode_entries((&*space, context), block, true, &mut entries)?;
+            if let Some(archive) = &self.archive
+                && let Some(new_entries) =
+                    archive.select_new_entries((&*space, context), &entries)?
+            {
+                entries = new_entries;
+            }
+            space.insert_entries(context, &mut self.table, &entries)?;
+            self.has_open_entries = true;
+        }
+        space.mark_entries_saved(&mut self.table);
+        Ok(())
+    }
+
+    /// After an error the shard has the same candidates.
+    pub(super) fn close_cold_level(
+        &mut self,
+        context: &mut S::Context,
+        level: u32,
+    ) -> RoundResult<(Level, Vec<u64>)> {
+        self.encode_candidates(context)?;
+        self.reset_table();
+        self.encode_levels(context, self.level_count)?;
+        let (space, storage) = (&*self.space, &self.storage);
+        let form = get_key_form(space);
+        let create_merger = || SectionMerger::new(space, storage, form);
+        (self.summaries).compact_sections(&self.history, &create_merger().without_payloads())?;
+        let (mut writer, mut entries) = (SectionWriter::new(space, storage), Vec::new());
+        let (mut closed, excluded) = (
+            Level::default(),
+            self.summaries.list_sections(&self.history),
+        );
+        create_merger().visit_difference(&self.candidates, &excluded, |rows| {
+            let start = entries.len();
+            rows.append_keys(form.codec, form.payload_length, &mut entries);
+            closed.count_checksum += space.checksum_entries(context, &entries[start..])?;
+            closed.entry_count += rows.get_row_count() as u64;
+            if !self.is_sole {
+                entries.clear();
+            }
+            writer.append_rows(rows)
+        })?;
+        self.scanned_count += self.history.get_entry_count().max(MIN_SCANNED_COUNT);
+        if closed.entry_count > 0 {
+            self.history.push_section(Arc::new(Section {
+                levels: level..level + 1,
+                tally: closed.count_checksum,
+                ..writer.into_section()
+            }));
+            self.is_warm = false;
+        }
+        Ok((closed, entries))
+    }
+
+    /// Counts the union of the closed levels, which differs from their sum if two have a state.
+    pub(super) fn audit_sections(&mut self, context: &mut S::Context) -> RoundResult<AuditReport> {
+        self.reset_table();
+        self.encode_levels(context, self.level_count)?;
+        let (space, mut audit, mut entries) = (&*self.space, AuditReport::default(), Vec::new());
+        let (form, sections) = (
+            get_key_form(space),
+            self.summaries.list_sections(&self.history),
+        );
+        let merger = SectionMerger::new(space, &self.storage, form).without_payloads();
+        merger.visit_difference(&sections, &[], |rows| {
+            entries.clear();
+            rows.append_keys(form.codec, form.payload_length, &mut entries);
+            audit.stored += space.checksum_entries(context, &entries)?;
+            Ok(())
+        })?;
+        Ok(audit)
+    }
+}

@@ -62,10 +62,6 @@ impl RunDirectory {
         self.used_bytes.load(Relaxed)
     }
 
-    pub fn has_room_for_optional_data(&self) -> bool {
-        self.get_used_bytes() <= self.limit / 2
-    }
-
     /// Copies beyond the first two leave room for those.
     pub fn has_room_for_spare_copies(&self) -> bool {
         self.get_used_bytes() <= self.limit / 4

@@ -41,6 +41,7 @@ async fn main() -> Result<()> {
             listener: bind_listener("127.0.0.1:0")?,
             advertised_address: None,
             thread_count: 1,
+            zone: None,
             memory_limit: MEMORY_LIMIT,
         };
         let mut worker = TokenWorker::start(options, memory_pool.clone())?;

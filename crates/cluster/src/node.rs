@@ -40,6 +40,7 @@ pub struct NodeOptions {
     pub thread_count: usize,
     /// In bytes.
     pub memory_limit: u64,
+    pub zone: Option<String>,
 }
 
 /// The context of an error with which a node cannot read or write its own log.
@@ -217,6 +218,7 @@ async fn start_services(
         segment_directory: options.data_directory.join("segments"),
         thread_count: options.thread_count,
         memory_limit: options.memory_limit,
+        zone: options.zone,
         memory_pool,
         network,
         leaders: match may_search {
@@ -348,6 +350,7 @@ mod tests {
             data_directory: directory.path().to_owned(),
             listener,
             thread_count: 1,
+            zone: None,
             memory_limit: 1 << 30,
         })
         .unwrap();

@@ -92,7 +92,7 @@ impl Driver {
             retained: None,
             search,
             replication: Replication::new(storage),
-            location: Location::default(),
+            location: Location::new(resources.zone.as_deref()),
             logged: LoggedLedger::default(),
             member: 0,
             round: 0,

@@ -163,6 +163,8 @@ pub struct Resources {
     /// Identifies the run, model, options and build. Segments that carry another
     /// identity are ignored.
     pub identity: [u8; 32],
+    /// Members with the same name may fail together, so the copies of a shard go to others.
+    pub zone: Option<String>,
 }
 
 impl Resources {
@@ -176,6 +178,7 @@ impl Resources {
             directory: None,
             plan_directory: None,
             identity: [0; 32],
+            zone: None,
         }
     }
 }

@@ -35,6 +35,7 @@ pub struct TokenWorkerOptions {
     pub thread_count: usize,
     /// In bytes.
     pub memory_limit: u64,
+    pub zone: Option<String>,
 }
 
 /// Dropping it ends the worker without a drain.
@@ -60,6 +61,7 @@ impl TokenWorker {
             segment_directory: options.data_directory.join("segments"),
             thread_count: options.thread_count,
             memory_limit: options.memory_limit,
+            zone: options.zone,
             memory_pool,
             network: network.clone(),
             leaders,

@@ -73,6 +73,7 @@ impl Backend for EngineBackend {
                 "{name} {}",
                 self.context.network.builds.get_build_id()
             )),
+            zone: self.context.zone.clone(),
             directory: Some(self.context.segment_directory.join(name)),
         };
         let execution = Execution::new(job, resources)?;

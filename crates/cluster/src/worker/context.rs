@@ -24,6 +24,7 @@ pub struct WorkerContext {
     pub thread_count: usize,
     /// The default for runs that set no memory limit, in bytes.
     pub memory_limit: u64,
+    pub zone: Option<String>,
     pub memory_pool: Arc<MemoryPool>,
     pub network: Network,
     pub leaders: watch::Receiver<Option<Leader>>,

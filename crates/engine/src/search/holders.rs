@@ -22,6 +22,15 @@ pub struct Location {
     pub zone: u64,
 }
 
+impl Location {
+    pub fn new(zone: Option<&str>) -> Self {
+        Self {
+            slot: None,
+            zone: zone.map_or(0, |name| xxh3_64_with_seed(name.as_bytes(), 0)),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ring {
     /// The member in each slot.

@@ -154,7 +154,8 @@ impl RoundStep {
         match self {
             Self::Level(step) if !step.is_replay => "level",
             Self::Commit { .. } => "commit",
-            Self::Stop => "stop",
+            Self::Stop | Self::Stopped(_) => "stop",
+            Self::Move { .. } => "move",
             Self::Rank { .. } => "ranking",
             Self::Inventory | Self::Seed => "starting",
             _ => self.get_phase(),

@@ -171,32 +171,6 @@ fn a_replacement_takes_the_whole_lost_range_only_if_the_survivors_are_few_or_sho
     }
 }
 
-#[test]
-fn a_member_that_has_handed_over_leaves_without_a_rebuild() {
-    for (full_width, widening_threshold) in [(true, None), (false, Some(u64::MAX))] {
-        let tuning = Tuning {
-            widening_threshold,
-            ..create_tuning()
-        };
-        let problem = Problem {
-            full_width,
-            ..add_plans(create_counters(HOLDING_LIVENESS, tuning), 0, 2, 0)
-        };
-        let mut cluster = Cluster::new(&problem, 3);
-        cluster.run_until(|cluster| cluster.phases.len() == usize::from(full_width) * 8 + 1);
-        assert!(!cluster.members[0].engine.get_progress().is_handed_over);
-        cluster.members[0].engine.request_handover();
-        cluster.run_until(|cluster| cluster.members[0].engine.get_progress().is_handed_over);
-        assert!(cluster.count_levels() > 0);
-        cluster.remove_member(0);
-        cluster.run_round().unwrap();
-        // A recovery would start with the start states.
-        assert_eq!(cluster.get_phase(), "rebuilding");
-        cluster.expect_result(&search_alone(&problem));
-        assert!(cluster.count_rounds("rebuilding") <= 1);
-    }
-}
-
 /// The member that runs the start states need not own any state.
 #[test]
 fn a_cover_in_a_start_state_is_hit_on_any_member_count() {

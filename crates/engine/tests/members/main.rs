@@ -4,6 +4,7 @@
 //! and every kind of file, and check how much work a recovery repeats.
 
 mod audit_tests;
+mod copy_tests;
 mod deep_tests;
 mod disk_tests;
 mod distribution_tests;

@@ -32,6 +32,9 @@ pub struct NodeArguments {
     /// Listen here instead of on the node's address, such as 0.0.0.0:7400 behind NAT
     #[arg(long, value_name = "HOST:PORT")]
     pub listen: Option<String>,
+    /// The rack or zone of this machine; copies of its states go to other zones
+    #[arg(long, value_name = "NAME")]
+    pub zone: Option<String>,
     #[command(flatten)]
     pub resources: NodeResourceArguments,
     #[command(flatten)]
@@ -75,6 +78,7 @@ fn create_options(
     let data_directory = get_data_directory(&config, node_id, arguments)?;
     let resources = &arguments.resources;
     Ok(NodeOptions {
+        zone: arguments.zone.clone(),
         data_directory,
         config,
         node_id,

@@ -58,6 +58,7 @@ fn create_options(path: &Path, arguments: &WorkerArguments) -> Result<TokenWorke
     let address =
         (node.listen.as_deref()).unwrap_or_else(|| select_listen_address(&token.addresses));
     Ok(TokenWorkerOptions {
+        zone: node.zone.clone(),
         data_directory: match &node.data_dir {
             Some(directory) => directory.clone(),
             None => get_default_data_directory()?

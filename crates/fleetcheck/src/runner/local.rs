@@ -52,6 +52,7 @@ pub fn search_locally(
         identity: directory.compute_search_identity(spec),
         disk_limit: options.disk_limit,
         plan_directory: Some(data_directory.join("plans")),
+        zone: None,
     };
     let execution = match Execution::new(job, resources) {
         Err(EngineError::Exhausted(reason)) => {

@@ -138,6 +138,7 @@ pub(crate) fn run_search(
         disk_limit: options.disk_limit,
         plan_directory: None,
         identity: [0; 32],
+        zone: None,
     };
     let node = &Engine::new(problem, resources).map_err(|error| error.to_string())?;
     let started_at = Instant::now();

@@ -59,6 +59,9 @@ impl World {
                 _ => {}
             }
         }
+        for step_name in ["rebuilding", "stop", "move"] {
+            statistics.add_cases(format!("{step_name} round"), self.count_rounds(step_name));
+        }
         statistics.add_cases(
             "stolen chunk",
             self.sum_metric(|metrics| metrics.stolen_chunk_count),
@@ -90,6 +93,12 @@ impl World {
         let epochs =
             events.filter(|(_, event)| matches!(event.kind, EventKind::EpochStarted { .. }));
         epochs.map(|(time, _)| *time).collect()
+    }
+
+    /// Returns the most rounds of the kind `step_name` that one worker has begun.
+    pub fn count_rounds(&self, step_name: &str) -> u64 {
+        let counts = self.round_counts.get(step_name).into_iter().flatten();
+        counts.map(|(_, &count)| count).max().unwrap_or(0)
     }
 
     pub fn count_epochs(&self) -> usize {

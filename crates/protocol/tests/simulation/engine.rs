@@ -99,12 +99,23 @@ impl EngineWorkload {
         }
     }
 
-    /// Searches `spec` without disks.
-    pub fn new(spec: &RunSpec) -> Self {
+    /// Gives every worker a disk, so that it holds copies, and cuts the levels into pieces.
+    pub fn add_copies(mut self) -> Self {
+        self.problem.hooks.enabled.push(Hook::RandomPieces);
+        self.disks = Some(TempDir::new().unwrap());
+        self
+    }
+
+    pub fn from_problem(problem: Problem) -> Self {
         Self {
-            problem: prepare(spec).unwrap().get_problem(),
+            problem,
             disks: None,
         }
+    }
+
+    /// Searches `spec` without disks.
+    pub fn new(spec: &RunSpec) -> Self {
+        Self::from_problem(prepare(spec).unwrap().get_problem())
     }
 
     /// Returns the summary of a search without a cluster, and about how many rounds it takes.
@@ -142,8 +153,8 @@ impl Workload for EngineWorkload {
     ) -> Arc<dyn SimulatedSearch> {
         let mut problem = self.problem.clone();
         problem.hooks.enabled.push(Hook::DeferChunks);
-        if planted_fault == Some(PlantedFault::KeepAbortedInserts) {
-            problem.hooks.enabled.push(Hook::SkipRollback);
+        if let Some(PlantedFault::Engine(hook)) = planted_fault {
+            problem.hooks.enabled.push(hook);
         }
         let resources = Resources {
             directory: self.find_directory(host),
@@ -214,6 +225,10 @@ impl Search for EngineSearch {
 impl SimulatedSearch for EngineSearch {
     fn take_work_units(&self) -> u32 {
         1
+    }
+
+    fn get_step_name(&self) -> &'static str {
+        self.node.get_step_name()
     }
 
     fn run_deferred_chunk(&self, outbox: &dyn Outbox) -> bool {

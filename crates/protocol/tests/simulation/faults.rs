@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use fleetcheck_engine::Hook;
 use fleetcheck_protocol::message::WorkerMessage;
 use rand::seq::IndexedRandom;
 
@@ -13,7 +14,8 @@ use crate::world::{Event, World};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PlantedFault {
     DropStolenChunk,
-    KeepAbortedInserts,
+    /// One of the engine, such as a defect of `models/protocol.m`.
+    Engine(Hook),
     AcceptStaleEpoch,
     ReportBeforeCommit,
 }
@@ -53,6 +55,11 @@ pub enum Fault {
     Slow {
         host: Host,
         extra_compute_factor: u32,
+        extra_latency: Duration,
+    },
+    /// Delays each copy task.
+    SlowDisk {
+        host: Host,
         extra_latency: Duration,
     },
     Partition(Partition),
@@ -125,6 +132,10 @@ impl World {
                 self.hosts[host].extra_compute_factor = extra_compute_factor;
                 self.hosts[host].extra_latency = extra_latency;
             }
+            Fault::SlowDisk {
+                host,
+                extra_latency,
+            } => self.hosts[host].extra_disk_latency = extra_latency,
             Fault::Partition(partition) => self.network.partitions.push(partition),
             Fault::Heal(partition) => self.network.partitions.retain(|other| *other != partition),
             Fault::ResetLink { host, is_silent } => {

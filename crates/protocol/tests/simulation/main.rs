@@ -4,6 +4,7 @@
 
 mod checks;
 mod concurrency_tests;
+mod copy_tests;
 mod detection_tests;
 mod engine;
 mod exchange_tests;

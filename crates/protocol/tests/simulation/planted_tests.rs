@@ -1,5 +1,7 @@
 //! Shows that the checks of the randomized tests fail when a bug is planted.
 
+use fleetcheck_engine::Hook;
+
 use crate::faults::PlantedFault;
 use crate::random_tests::generate_engine_scenario;
 use crate::world::{Scenario, World};
@@ -26,7 +28,7 @@ fn the_ledger_catches_a_dropped_stolen_chunk() {
 
 #[test]
 fn the_ledger_catches_the_inserts_of_an_aborted_level() {
-    assert!(find_first_error(PlantedFault::KeepAbortedInserts).contains("Internal"));
+    assert!(find_first_error(PlantedFault::Engine(Hook::SkipRollback)).contains("Internal"));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fleetcheck_engine::{CancellationToken, EngineError, Outbox};
 use fleetcheck_protocol::message::{
-    Envelope, Item, LeaderMessage, Outcome, Peer, RunEpoch, WorkerId,
+    Envelope, Item, LeaderMessage, Outcome, Peer, Role, RunEpoch, WorkerId,
 };
 use fleetcheck_protocol::{
     Backend, BatchRefusal, Epoch, RunId, Search, TaskResult, WorkerMachine, WorkerOutput,
@@ -42,6 +42,11 @@ pub trait Workload {
 pub trait SimulatedSearch: Search {
     /// Returns the units of work since the last call.
     fn take_work_units(&self) -> u32;
+
+    /// Returns the kind of the current round.
+    fn get_step_name(&self) -> &'static str {
+        "level"
+    }
 
     /// Expands one of the chunks that `run_round` left for thieves, so that they have simulated
     /// time to arrive. Returns false if none is left.
@@ -296,6 +301,10 @@ impl World {
             (_, Frame::FromLeader(message)) => {
                 if let LeaderMessage::Directive(directive) = &message {
                     process.epoch = process.epoch.max(directive.epoch);
+                    let search = process.searches.get_mut().get(&directive.run);
+                    if let (Role::Member(_), Some(search)) = (&directive.role, search) {
+                        world.interrupted_steps.insert(search.get_step_name());
+                    }
                 }
                 process.machine.handle_leader_message(now, message);
             }
@@ -314,7 +323,17 @@ impl World {
             self.schedule_event(Duration::ZERO, Event::ContinueTask(process.id, run));
         } else if let Some(task) = process.machine.poll_task(now, run) {
             let (run_epoch, outbox) = (task.get_run_epoch(), RecordingOutbox::default());
+            let is_round_boundary = task.is_round_boundary();
             let result = task.execute(&ProcessBackend(self, process), &outbox);
+            if let Some(search) = process
+                .searches
+                .get_mut()
+                .get(&run)
+                .filter(|_| is_round_boundary)
+            {
+                let rounds = self.round_counts.entry(search.get_step_name()).or_default();
+                *rounds.entry(process.id).or_default() += 1;
+            }
             process.tasks.insert(
                 run,
                 RunningTask {

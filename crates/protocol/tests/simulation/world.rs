@@ -1,6 +1,6 @@
 //! The event loop. All time and all randomness of a simulation come from here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -132,6 +132,10 @@ pub struct World {
     pub term: u64,
     pub scheduler_events: Vec<(Duration, status::Event)>,
     pub leader_message_count: u64,
+    /// The kinds of the rounds in which workers were told of an epoch.
+    pub interrupted_steps: BTreeSet<&'static str>,
+    /// By their kind, the rounds that each worker has begun.
+    pub round_counts: BTreeMap<&'static str, BTreeMap<WorkerId, u64>>,
     events: BTreeMap<(Duration, u64), Event>,
     last_id: u64,
 }
@@ -171,6 +175,8 @@ impl World {
             term: 0,
             scheduler_events: Vec::new(),
             leader_message_count: 0,
+            interrupted_steps: BTreeSet::new(),
+            round_counts: BTreeMap::new(),
             events: BTreeMap::new(),
             last_id: 0,
             scenario,

@@ -4,6 +4,7 @@ pub mod models;
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use fleetcheck_engine::{
     Advance, Engine, EngineError, LedgerEntry, Outbox, Participant, Problem, Resources, Summary,
@@ -23,6 +24,8 @@ pub struct Cluster {
     pub committed: Vec<LedgerEntry>,
     /// The phase of each round since the epoch began.
     pub phases: Vec<String>,
+    /// The members exchange their copies after computing each round.
+    pub is_copying: bool,
     directories: Vec<TempDir>,
 }
 
@@ -73,6 +76,7 @@ impl Cluster {
             members: Vec::new(),
             committed: Vec::new(),
             phases: Vec::new(),
+            is_copying: false,
             directories: Vec::new(),
         };
         (0..member_count).for_each(|_| cluster.add_member(|_| {}));
@@ -156,7 +160,39 @@ impl Cluster {
             // The batches of the later members wait for the next round.
             member.engine.run_idle_work()?;
         }
+        if self.is_copying {
+            self.exchange_copies();
+        }
         self.members[0].engine.merge_reports(&reports)
+    }
+
+    /// Runs the copy streams until none has a message.
+    pub fn exchange_copies(&self) {
+        let get_stream = |member: u32| {
+            self.members[member as usize]
+                .engine
+                .get_copy_stream()
+                .unwrap()
+        };
+        let mut has_sent = true;
+        while std::mem::take(&mut has_sent) {
+            for source in 0..self.members.len() as u32 {
+                get_stream(source).run_work(Duration::ZERO);
+                for (destination, message) in get_stream(source).take_messages() {
+                    get_stream(destination).deliver_message(source, message);
+                    has_sent = true;
+                }
+            }
+        }
+    }
+
+    /// Runs until the epoch has stopped at a commit, and removes the `leaving_members`. Begins an epoch.
+    pub fn drain_members(&mut self, leaving_members: &[u32]) {
+        (self.members.iter()).for_each(|member| member.engine.request_stop(leaving_members));
+        self.run_until(|cluster| cluster.members[0].engine.get_drained_count().is_some());
+        let mut indexes = 0..;
+        (self.members).retain(|_| !leaving_members.contains(&indexes.next().unwrap()));
+        self.begin_epoch();
     }
 
     /// Returns the summary after the last round.

@@ -1,0 +1,176 @@
+//! Losses and drains of members whose chains have copies.
+
+use std::fs;
+
+use fleetcheck_engine::{Engine, Hook, Participant, Problem, Tuning};
+use fleetcheck_testkit::members::models::{
+    FAILING_INVARIANT, HOLDING_LIVENESS, add_plans, create_counters,
+};
+use fleetcheck_testkit::members::{Cluster, search_alone};
+
+use crate::flat_tests::create_viewed_problem;
+
+/// The piece that a loss interrupts, the one before it whose run had no copy, and their commits.
+const MAX_REPEATED_ROUND_COUNT: usize = 4;
+
+fn save_every_piece(mut problem: Problem) -> Problem {
+    problem.hooks.enabled.push(Hook::RandomPieces);
+    problem.tuning.ignore_speeds = true;
+    problem.tuning.checkpoint_interval_ms = Some(0);
+    problem
+}
+
+fn create_problem(property: &str) -> Problem {
+    save_every_piece(create_counters(property, Tuning::default()))
+}
+
+fn run_levels(problem: &Problem, member_count: usize, level_count: usize) -> Cluster {
+    let mut cluster = Cluster::new(problem, member_count);
+    cluster.is_copying = true;
+    cluster.run_levels(level_count);
+    cluster
+}
+
+#[test]
+fn a_drained_member_leaves_without_a_replay() {
+    let mut narrow = create_problem(HOLDING_LIVENESS);
+    (narrow.full_width, narrow.tuning.widening_threshold) = (false, Some(u64::MAX));
+    let sets = add_plans(create_problem(HOLDING_LIVENESS), 3, 1, 1);
+    let viewed = save_every_piece(create_viewed_problem(18));
+    for (name, problem) in [
+        ("flat", create_problem(FAILING_INVARIANT)),
+        ("narrow", narrow),
+        ("sets", sets),
+        ("viewed", viewed),
+    ] {
+        for leaving_members in [&[0][..], &[2, 0, 1]] {
+            let mut cluster = run_levels(&problem, 4, 6 * usize::from(problem.full_width));
+            cluster.drain_members(leaving_members);
+            cluster.expect_result(&search_alone(&problem));
+            assert_eq!(
+                cluster.count_rounds("rebuilding"),
+                0,
+                "{name}: {leaving_members:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_drain_ends_although_no_member_can_hold_a_copy() {
+    let problem = create_problem("");
+    let mut cluster = Cluster::new(&problem, 1);
+    cluster.add_member(|resources| resources.disk_limit = Some(0));
+    cluster.is_copying = true;
+    cluster.run_levels(6);
+    cluster.drain_members(&[0]);
+    cluster.expect_result(&search_alone(&problem));
+    assert!(cluster.count_rounds("rebuilding") >= 6);
+}
+
+#[test]
+fn a_replacement_in_every_few_rounds_repeats_a_few_rounds() {
+    let viewed = save_every_piece(create_viewed_problem(18));
+    for problem in [create_problem(FAILING_INVARIANT), viewed] {
+        let (mut cluster, expected) = (run_levels(&problem, 4, 2), search_alone(&problem));
+        for index in 0.. {
+            // A ranked level needs three more rounds in each epoch.
+            let summary = (0..12 + index % 3).find_map(|_| cluster.run_round().unwrap());
+            let repeated_count = cluster.count_rounds("rebuilding");
+            assert!(
+                repeated_count <= MAX_REPEATED_ROUND_COUNT + 3,
+                "{:?}",
+                cluster.phases
+            );
+            if let Some(summary) = summary {
+                fleetcheck_testkit::members::assert_same_result(&summary, &expected);
+                assert!(index > 2, "{index} losses");
+                break;
+            }
+            cluster.compute_round().unwrap();
+            cluster.remove_member(index % 4);
+            cluster.add_member(|_| {});
+        }
+    }
+}
+
+/// Some of these have all three copies of the open level of a shard, but none has all four of its closed levels.
+#[test]
+fn no_third_of_eight_members_repeats_more_than_the_last_levels() {
+    let (problem, mut max_round_count) = (create_problem(""), 0);
+    let expected = search_alone(&problem);
+    for mask in (0..1_u32 << 8)
+        .filter(|mask| mask.count_ones() == 3)
+        .step_by(5)
+    {
+        let mut cluster = run_levels(&problem, 8, 14);
+        for member in (0..8).rev().filter(|member| mask >> member & 1 == 1) {
+            cluster.remove_member(member);
+        }
+        cluster.expect_result(&expected);
+        max_round_count = max_round_count.max(cluster.count_rounds("rebuilding"));
+    }
+    assert!((1..14).contains(&max_round_count), "{max_round_count}");
+}
+
+#[test]
+fn further_losses_during_a_restore_change_nothing() {
+    let problem = create_problem(FAILING_INVARIANT);
+    let expected = search_alone(&problem);
+    for round_count in 0..5 {
+        let mut cluster = run_levels(&problem, 5, 7);
+        for is_copying in [true, false, false, true] {
+            cluster.remove_member(0);
+            cluster.is_copying = is_copying;
+            cluster.run_until(|cluster| cluster.phases.len() == round_count);
+            cluster.compute_round().unwrap();
+        }
+        cluster.expect_result(&expected);
+    }
+}
+
+/// The holders have verified the runs, so only their new owners can find the damage.
+#[test]
+fn copies_that_are_damaged_after_their_arrival_are_not_used() {
+    let problem = create_problem("");
+    let expected = search_alone(&problem);
+    for (pattern, is_truncated) in [
+        (".levels", false),
+        (".levels", true),
+        (".deltas", false),
+        (".deltas", true),
+    ] {
+        let mut cluster = run_levels(&problem, 3, 10);
+        cluster.run_until(|cluster| cluster.members[0].engine.get_step_name() == "commit");
+        (0..2).for_each(|_| _ = cluster.run_round().unwrap());
+        let paths = [1, 2]
+            .map(|member| cluster.list_files(member, pattern))
+            .concat();
+        assert!(!paths.is_empty());
+        for path in paths {
+            let mut bytes = fs::read(&path).unwrap();
+            match is_truncated {
+                true => bytes.truncate(bytes.len() / 2),
+                false => bytes.last_mut().into_iter().for_each(|byte| *byte ^= 1),
+            }
+            fs::write(path, bytes).unwrap();
+        }
+        cluster.remove_member(0);
+        cluster.expect_result(&expected);
+    }
+}
+
+#[test]
+fn a_stale_disk_saves_the_levels_that_it_has() {
+    let problem = create_problem("");
+    let mut cluster = run_levels(&problem, 3, 10);
+    let mut stale = cluster.remove_member(2);
+    stale.engine.save_checkpoint();
+    cluster.run_levels(14);
+    stale.engine = Engine::new(problem.clone(), stale.resources.clone()).unwrap();
+    cluster.members = vec![stale];
+    cluster.begin_epoch();
+    cluster.run_round().unwrap();
+    assert!(cluster.members[0].engine.get_progress().depth >= 8);
+    cluster.expect_result(&search_alone(&problem));
+}

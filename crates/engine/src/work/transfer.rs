@@ -38,7 +38,7 @@ pub fn split_shard_into_parts<S: StateSpace>(
     let (mut placements, mut entries, mut position) = (Vec::new(), Vec::new(), 0..);
     let mut hashes = Vec::new();
     let (mut chunks, mut next_level) = (Vec::new(), first_level);
-    while remaining_count > 2 * part_size
+    while remaining_count > part_size.saturating_mul(2)
         && let Some(level) = history.find_next_level(next_level)?
     {
         chunks.extend(history.list_chunks(level)?);

@@ -65,6 +65,8 @@ impl Engine {
         let directory = resources.directory.clone().map(open_directory);
         let budget = MemoryBudget::new(&resources, problem.hooks.get_spill_threshold());
         let storage = Storage::new(budget, directory.clone());
+        let is_synchronous = problem.hooks.contains(Hook::WriteSynchronously);
+        storage.chains.is_synchronous.store(is_synchronous, Relaxed);
         let compiled = CompiledProblem::new(problem, resources.identity, storage.budget.clone());
         let compiled = Arc::new(compiled?);
         storage.budget.lease.attach_search(&compiled.stop);

@@ -27,6 +27,8 @@ pub enum Hook {
     /// Makes `run_round` leave its chunks in the queue, so that a single-threaded simulator can
     /// interleave thieves with `Engine::take_deferred_chunk`.
     DeferChunks,
+    /// Writes each run when it is appended, and synchronizes no file, so that no thread changes the disk.
+    WriteSynchronously,
     /// Collects garbage every few tasks.
     CollectGarbage,
     /// Gives the flat space new, random dictionaries before each level.

@@ -243,7 +243,8 @@ impl Chain {
         Ok(())
     }
 
-    /// Makes the written runs durable, and then deletes the deltas that they replace.
+    /// Makes the written runs durable, and then deletes the deltas that they replace. A held copy is left to
+    /// the operating system, since its owner's files survive a power loss.
     pub fn synchronize_files(&self) -> io::Result<()> {
         let Some(files) = &self.files else {
             return Ok(());
@@ -258,7 +259,8 @@ impl Chain {
         };
         let [levels, last] =
             [RunKind::Levels, kind].map(|kind| files.lock().get_file(kind, end.level_count));
-        if end.level_count > 0 {
+        let is_owned = self.state.lock().owner_count > 0;
+        if is_owned && end.level_count > 0 {
             levels.synchronize()?;
         }
         let mut files = files.lock();
@@ -266,8 +268,8 @@ impl Chain {
         files.remove_deltas(|count| count < level_count);
         drop(files);
         match kind {
-            RunKind::Levels => Ok(()),
-            RunKind::Delta => last.synchronize(),
+            RunKind::Delta if is_owned => last.synchronize(),
+            _ => Ok(()),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -31,6 +32,13 @@ struct SharedChains {
     signals_changed: Condvar,
 }
 
+fn write_chain(chain: &Chain) {
+    if let Err(error) = chain.write_runs(Importance::Optional) {
+        tracing::debug!("a chain stays in memory: {error}");
+        chain.remove_unwritten_runs();
+    }
+}
+
 impl SharedChains {
     fn list_chains(&self) -> Vec<Arc<Chain>> {
         self.chains.lock().values().cloned().collect()
@@ -42,12 +50,8 @@ impl SharedChains {
     }
 
     fn write_chains(&self) {
-        for chain in self.iterate_chains().filter(|it| it.has_unwritten_runs()) {
-            if let Err(error) = chain.write_runs(Importance::Optional) {
-                tracing::debug!("a chain stays in memory: {error}");
-                chain.remove_unwritten_runs();
-            }
-        }
+        let chains = self.iterate_chains().filter(|it| it.has_unwritten_runs());
+        chains.for_each(|chain| write_chain(&chain));
     }
 
     fn run_writer(&self) {
@@ -98,6 +102,8 @@ pub struct ChainStore {
     /// Started by the first run, so that a short search has none.
     threads: Mutex<Vec<JoinHandle<()>>>,
     listener: OnceLock<Listener>,
+    /// See [`Hook::WriteSynchronously`](crate::Hook::WriteSynchronously).
+    pub is_synchronous: AtomicBool,
 }
 
 impl ChainStore {
@@ -116,6 +122,7 @@ impl ChainStore {
             shared,
             threads: Mutex::default(),
             listener: OnceLock::new(),
+            is_synchronous: AtomicBool::new(false),
         })
     }
 
@@ -221,6 +228,9 @@ impl ChainStore {
     }
 
     fn start_threads(&self) {
+        if self.is_synchronous.load(Relaxed) {
+            return;
+        }
         let mut threads = self.threads.lock();
         if threads.is_empty() && self.directory.is_some() && !self.shared.signals.lock().is_closed {
             threads.extend(
@@ -260,6 +270,9 @@ impl OwnedChain {
     /// Does not wait for the disk.
     pub fn append_run(&self, kind: RunKind, end: Position, sections: Vec<Arc<Section>>) {
         self.chain.append_run(kind, end, sections);
+        if self.store.is_synchronous.load(Relaxed) {
+            write_chain(&self.chain);
+        }
         self.store.start_threads();
         self.store.shared.signals.lock().has_new_runs = true;
         self.store.shared.signals_changed.notify_all();

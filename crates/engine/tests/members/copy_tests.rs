@@ -10,11 +10,8 @@ use fleetcheck_testkit::members::{Cluster, search_alone};
 
 use crate::flat_tests::create_viewed_problem;
 
-/// The piece that a loss interrupts, the one before it whose run had no copy, and their commits.
-const MAX_REPEATED_ROUND_COUNT: usize = 4;
-
 fn save_every_piece(mut problem: Problem) -> Problem {
-    problem.hooks.enabled.push(Hook::RandomPieces);
+    (problem.hooks.enabled).extend([Hook::RandomPieces, Hook::WriteSynchronously]);
     problem.tuning.ignore_speeds = true;
     problem.tuning.checkpoint_interval_ms = Some(0);
     problem
@@ -69,19 +66,15 @@ fn a_drain_ends_although_no_member_can_hold_a_copy() {
 }
 
 #[test]
-fn a_replacement_in_every_few_rounds_repeats_a_few_rounds() {
+fn a_replacement_in_every_few_rounds_repeats_no_earlier_level() {
     let viewed = save_every_piece(create_viewed_problem(18));
     for problem in [create_problem(FAILING_INVARIANT), viewed] {
         let (mut cluster, expected) = (run_levels(&problem, 4, 2), search_alone(&problem));
         for index in 0.. {
-            // A ranked level needs three more rounds in each epoch.
+            cluster.run_round().unwrap();
+            let depth = cluster.members[0].engine.get_progress().depth as usize;
+            assert!(depth + 2 >= cluster.count_levels(), "depth {depth}");
             let summary = (0..12 + index % 3).find_map(|_| cluster.run_round().unwrap());
-            let repeated_count = cluster.count_rounds("rebuilding");
-            assert!(
-                repeated_count <= MAX_REPEATED_ROUND_COUNT + 3,
-                "{:?}",
-                cluster.phases
-            );
             if let Some(summary) = summary {
                 fleetcheck_testkit::members::assert_same_result(&summary, &expected);
                 assert!(index > 2, "{index} losses");
@@ -94,23 +87,22 @@ fn a_replacement_in_every_few_rounds_repeats_a_few_rounds() {
     }
 }
 
-/// Some of these have all three copies of the open level of a shard, but none has all four of its closed levels.
+/// Each of these has all three copies of the open level of a shard, but none has all four of its closed levels.
 #[test]
-fn no_third_of_eight_members_repeats_more_than_the_last_levels() {
-    let (problem, mut max_round_count) = (create_problem(""), 0);
+fn a_third_of_eight_members_repeats_only_the_last_level() {
+    let problem = create_problem("");
     let expected = search_alone(&problem);
-    for mask in (0..1_u32 << 8)
-        .filter(|mask| mask.count_ones() == 3)
-        .step_by(5)
-    {
-        let mut cluster = run_levels(&problem, 8, 14);
+    for mask in [0b0000_0111, 0b1001_0010] {
+        let mut cluster = run_levels(&problem, 8, 6);
         for member in (0..8).rev().filter(|member| mask >> member & 1 == 1) {
             cluster.remove_member(member);
         }
+        cluster.run_round().unwrap();
+        assert_eq!(cluster.get_phase(), "rebuilding");
+        assert!(cluster.members[0].engine.get_progress().depth >= 4);
+        cluster.is_copying = false;
         cluster.expect_result(&expected);
-        max_round_count = max_round_count.max(cluster.count_rounds("rebuilding"));
     }
-    assert!((1..14).contains(&max_round_count), "{max_round_count}");
 }
 
 #[test]

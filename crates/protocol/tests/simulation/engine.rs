@@ -152,7 +152,7 @@ impl Workload for EngineWorkload {
         planted_fault: Option<PlantedFault>,
     ) -> Arc<dyn SimulatedSearch> {
         let mut problem = self.problem.clone();
-        problem.hooks.enabled.push(Hook::DeferChunks);
+        (problem.hooks.enabled).extend([Hook::DeferChunks, Hook::WriteSynchronously]);
         if let Some(PlantedFault::Engine(hook)) = planted_fault {
             problem.hooks.enabled.push(hook);
         }

@@ -8,6 +8,8 @@ use fleetcheck_sets::Plan;
 pub enum Hook {
     /// Maps most entries into one narrow hash range.
     SkewedHash,
+    /// Gives each member few shards, so that a test with many saves creates few files.
+    FewShards,
     /// Cuts levels into a few pieces, differently in each epoch.
     RandomPieces,
     /// Plants a fault: a level that was closed before its traffic was checked survives its epoch.

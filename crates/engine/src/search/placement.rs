@@ -52,8 +52,9 @@ pub fn scale(value: u64, numerator: u64, denominator: u64) -> u64 {
     (u128::from(value) * u128::from(numerator) / u128::from(denominator.max(1))) as u64
 }
 
-/// Divides the hash space into empty shards, in proportion to the `weights` of the members.
-pub fn create_shards(capacities: &[Capacity], weights: &[u64]) -> ShardMap {
+/// Divides the hash space into empty shards, in proportion to the `weights` of the members. None gets
+/// more than `max_member_count`.
+pub fn create_shards(capacities: &[Capacity], weights: &[u64], max_member_count: u64) -> ShardMap {
     let members = Vec::from_iter((0..weights.len()).filter(|&member| weights[member] > 0));
     let (total_weight, mut previous_weight) = (weights.iter().sum(), 0);
     let mut shards = Vec::new();
@@ -61,7 +62,7 @@ pub fn create_shards(capacities: &[Capacity], weights: &[u64]) -> ShardMap {
         let start = scale(HASH_LIMIT, previous_weight, total_weight);
         previous_weight += weights[member];
         let size = scale(HASH_LIMIT, previous_weight, total_weight) - start;
-        let count = count_member_shards(capacities[member], members.len());
+        let count = count_member_shards(capacities[member], members.len()).min(max_member_count);
         shards.extend((0..count).map(|index| Assignment {
             range: start + scale(size, index, count)..start + scale(size, index + 1, count),
             owner: member as u32,

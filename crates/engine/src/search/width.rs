@@ -11,7 +11,7 @@ use super::placement;
 use super::planning::decode_plan;
 use super::position::Position;
 use super::shard_map::{Assignment, HASH_LIMIT, ShardMap};
-use crate::{Problem, Tuning};
+use crate::{Hook, Problem, Tuning};
 
 /// Below this, a level of whole states is cheaper on one shard, unless it takes the longer time.
 const MIN_WIDE_LEVEL: u64 = 4096;
@@ -271,7 +271,10 @@ pub fn create_map(search: &mut Search, problem: &Problem) -> ShardMap {
             owner: best_member as u32,
             position: Position::default(),
         }]),
-        _ => placement::create_shards(&capacities, &balancer.weights),
+        _ if problem.hooks.contains(Hook::FewShards) => {
+            placement::create_shards(&capacities, &balancer.weights, 4)
+        }
+        _ => placement::create_shards(&capacities, &balancer.weights, u64::MAX),
     }
 }
 

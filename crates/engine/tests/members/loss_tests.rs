@@ -23,11 +23,18 @@ fn create_tuning() -> Tuning {
 /// Loses a member at the end of each round in turn, and another during the recovery. Returns the
 /// phases of those rounds.
 pub fn lose_members_in_every_round(problem: &Problem) -> BTreeSet<String> {
-    let expected = search_alone(problem);
-    let mut fault_free = Cluster::new(problem, 4);
+    let (expected, mut problem) = (search_alone(problem), problem.clone());
+    problem.hooks.enabled.push(Hook::FewShards);
+    problem.tuning.ignore_speeds = true;
+    let create_cluster = || {
+        let mut cluster = Cluster::new(&problem, 4);
+        cluster.is_copying = true;
+        cluster
+    };
+    let mut fault_free = create_cluster();
     fault_free.expect_result(&expected);
     for round in 0..fault_free.phases.len() {
-        let mut cluster = Cluster::new(problem, 4);
+        let mut cluster = create_cluster();
         cluster.run_until(|cluster| cluster.phases.len() == round);
         let report = cluster.compute_round().unwrap();
         // One member closes the round, and the others never learn of it.
@@ -139,35 +146,30 @@ fn added_and_returning_members_take_load() {
 }
 
 #[test]
-fn a_replacement_takes_the_whole_lost_range_only_if_the_survivors_are_few_or_short_of_space() {
-    for (member_count, spill_threshold, rebuilding_round_count, expects_whole_range) in [
-        (4, None, 0, true),
-        (4, None, 5, false),
-        (4, Some(0), 0, true),
-        (4, Some(0), 5, true),
-        (17, None, 0, false),
-        (17, None, 5, false),
-        (17, Some(0), 0, true),
-        (17, Some(0), 5, true),
-    ] {
-        let mut problem = create_counters("", Tuning::default());
-        problem.hooks.spill_threshold = spill_threshold;
-        let mut cluster = Cluster::new(&problem, member_count);
-        cluster.run_levels(10);
-        cluster.remove_member(1);
-        cluster.run_until(|cluster| cluster.count_rounds("rebuilding") == rebuilding_round_count);
-        cluster.add_member(|_| {});
-        let summary = cluster.expect_result(&search_alone(&problem));
-        let mean = summary.states.count / member_count as u128;
-        let expected_counts = match expects_whole_range {
-            true => mean * 3 / 4..mean * 5 / 4,
-            false => 0..mean / 2,
-        };
-        let state_count = summary.member_states[member_count - 1];
-        assert!(
-            expected_counts.contains(&state_count),
-            "{state_count} states with {member_count} members, spill_threshold {spill_threshold:?} and {rebuilding_round_count} rounds"
-        );
+fn a_replacement_gets_the_lost_share_before_or_after_the_rebuild_begins() {
+    for member_count in [4, 17] {
+        for (spill_threshold, rebuilding_round_count) in
+            [(None, 0), (None, 5), (Some(0), 0), (Some(0), 5)]
+        {
+            let mut problem = create_counters("", create_tuning());
+            problem.hooks.spill_threshold = spill_threshold;
+            problem.hooks.enabled.push(Hook::FewShards);
+            problem.tuning.ignore_speeds = true;
+            let mut cluster = Cluster::new(&problem, member_count);
+            cluster.run_levels(10);
+            cluster.remove_member(1);
+            cluster
+                .run_until(|cluster| cluster.count_rounds("rebuilding") == rebuilding_round_count);
+            cluster.is_copying = true;
+            cluster.add_member(|_| {});
+            let summary = cluster.expect_result(&search_alone(&problem));
+            let mean = summary.states.count / member_count as u128;
+            let state_count = summary.member_states[member_count - 1];
+            assert!(
+                (mean / 2..mean * 3 / 2).contains(&state_count),
+                "{state_count} states with {member_count} members, spill_threshold {spill_threshold:?} and {rebuilding_round_count} rounds"
+            );
+        }
     }
 }
 

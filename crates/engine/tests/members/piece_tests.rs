@@ -11,7 +11,7 @@ use crate::flat_tests::create_viewed_problem;
 use crate::loss_tests::lose_members_in_every_round;
 
 fn cut_levels(mut problem: Problem) -> Problem {
-    problem.hooks.enabled.push(Hook::RandomPieces);
+    (problem.hooks.enabled).extend([Hook::RandomPieces, Hook::FewShards]);
     problem.tuning.ignore_speeds = true;
     problem
 }
@@ -182,6 +182,16 @@ fn a_loss_in_any_piece_keeps_the_least_origins() {
     problem.hooks.enabled.push(Hook::ChangeKeys);
     assert!(list_steps(&problem, 4).contains(&"ranking"));
     lose_members_in_every_round(&problem);
+}
+
+/// The holders then restore deltas, which must have the aborted insertions and the lowered origins.
+#[test]
+fn a_loss_in_any_piece_of_copied_chains_keeps_the_result() {
+    let sets = add_plans(create_cut_counters(""), 3, 1, 1);
+    for mut problem in [cut_levels(create_viewed_problem(14)), sets] {
+        problem.tuning.checkpoint_interval_ms = Some(0);
+        lose_members_in_every_round(&problem);
+    }
 }
 
 #[test]

@@ -79,7 +79,7 @@ fn checkpoints_of_sets_resume_unless_they_are_damaged() {
         let problem = create_layered_problem(HOLDING_LIVENESS, SearchOrder::Levels, seed);
         assert_eq!(resume_search(&mut save_levels(&problem, 10), &problem), 1);
         let mut cluster = save_levels(&problem, 10);
-        damage_files(&cluster, "segment", DAMAGES[seed as usize]);
+        damage_files(&cluster, ".levels", DAMAGES[seed as usize]);
         assert!(resume_search(&mut cluster, &problem) > 1);
     }
 }

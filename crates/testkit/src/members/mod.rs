@@ -24,7 +24,7 @@ pub struct Cluster {
     pub committed: Vec<LedgerEntry>,
     /// The phase of each round since the epoch began.
     pub phases: Vec<String>,
-    /// The members exchange their copies after computing each round.
+    /// The members exchange their copies after computing each round, and not only while shards move.
     pub is_copying: bool,
     directories: Vec<TempDir>,
 }
@@ -160,7 +160,7 @@ impl Cluster {
             // The batches of the later members wait for the next round.
             member.engine.run_idle_work()?;
         }
-        if self.is_copying {
+        if self.is_copying || self.get_phase() == "rebalancing" {
             self.exchange_copies();
         }
         self.members[0].engine.merge_reports(&reports)

@@ -18,20 +18,18 @@ Version 0.3.0 let an object omit any key, so a service that logged its whole tab
 
 | Rule | Outcome |
 |---|---|
-| Exact keys everywhere | It breaks every log of partial messages and rows. |
+| Exact keys everywhere, with no marker | It breaks every log of partial messages and rows. |
 | Exact keys except for records | It rejected the documented line. |
 | Any key of a fixed domain may be omitted | Wrong guess: "no row can be lost" holds for the model, not for the system. A total function with a default is the usual model of a table. |
 | The keys that the step changed are required | It misses a row that an unlogged step, or a line without the table, has changed. It also makes a match depend on two states. |
 | An omitted entry has its initial value | It depends on one state, so the parallel comparison stays. Alone, it accepts the loss of an initial row. |
-| **That, only in a fixed domain, and only until a line has had the key** | Chosen. |
+| That, only in a fixed domain, and only until a line has had the key | Built, and removed. It needed an analysis of fixed domains, a guess at which TLA+ functions are records, and a sequential pass that cost 20%. It still accepted the loss of an unchanged initial row, and of any row of a map that looks like a record. |
+| **Exact keys, unless the object has `"...": "..."` or the command allows `partial-object`** | Chosen. |
 
-The last condition reads only the log, after each batch, so no speculative comparison affects it. That is exact only where the model cannot have dropped the key,
-which is why the analysis of fixed domains stays. A log of changes and a log that has lost a row look the same, so the outcome is undecided, not rejected.
-
-On 200,000 lines with 13 objects each, three alternating runs on 3 loaded cores took 1.7 to 2.2 s before, and 2.3 to 2.4 s after. That pass is sequential.
-
-Two losses still pass: that of an unchanged initial row before any line had it, which is the documented line itself; and that of a row of a map whose keys are also selected as fields,
-before any line had it or if its keys may change.
+The wrong guess behind all the earlier rules was that the model can tell why a key is absent. It cannot: `{"alice": 11}` is the same text whether the service
+logs its changes or has lost `bob`. Only the author of the log knows, so the log or the command says it. The price is one upgrade step for logs with partial objects.
+Murphi records are not exempt, because a record with a field per account is a table too. The marker exists because no path selects an element of a set or a part
+of a parameter, and the option alone would switch off the comparison for every table. With the marker available, a missing key is a rejection, not a doubt.
 
 ## Unlogged steps
 

@@ -1,7 +1,5 @@
 //! The declarations of a model, as results and schedules name them.
 
-use std::collections::HashMap;
-
 use fleetcheck_model::DeadlockMode;
 
 use crate::{Binding, Doubt, Notation, Value};
@@ -11,9 +9,6 @@ use crate::{Binding, Doubt, Notation, Value};
 pub struct Outline {
     pub notation: Notation,
     pub variables: Vec<String>,
-    /// By variable, the number of levels of nested arrays or functions whose keys no step changes.
-    pub fixed_depths: Vec<usize>,
-    pub record_fields: RecordFields,
     /// Every top-level constant with its value as source text.
     pub constants: Vec<(String, String)>,
     /// The names of the assumptions and constraints that discard states.
@@ -43,32 +38,6 @@ impl Outline {
     /// The indexes of [`Self::enclosing_actions`] follow those of [`Self::rules`].
     pub fn get_action(&self, index: usize) -> &Declaration {
         (self.rules.get(index)).unwrap_or_else(|| &self.enclosing_actions[index - self.rules.len()])
-    }
-}
-
-/// Distinguishes TLA+ records from maps with string keys, which are the same kind of value. Maps each field
-/// name of a record constructor to its other uses.
-#[derive(Clone, Debug, Default)]
-pub struct RecordFields(pub HashMap<String, FieldUse>);
-
-/// In ascending order of the evidence for a record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum FieldUse {
-    /// The specification also uses the string as a value.
-    Value,
-    Unselected,
-    /// As in `row.status` or `!.status`.
-    Selected,
-}
-
-impl RecordFields {
-    /// Whether all keys of `value` are field names, and at least one of them has `least_use` or a greater one.
-    pub fn is_record(&self, value: &Value, least_use: FieldUse) -> bool {
-        let Value::Record(fields) = value else {
-            return false;
-        };
-        let mut usages = fields.iter().map(|(name, _)| self.0.get(&**name));
-        usages.clone().all(|it| it.is_some()) && usages.any(|it| it >= Some(&least_use))
     }
 }
 

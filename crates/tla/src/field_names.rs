@@ -2,8 +2,6 @@
 
 use std::collections::HashSet;
 
-use fleetcheck_frontend::{FieldUse, RecordFields};
-
 use crate::{Builtin, Expr, ExprKind, Span, Specification, Symbol, Value};
 
 #[derive(Default)]
@@ -73,18 +71,6 @@ impl FieldNames {
         }
         expression.visit_children(|child| self.add_expression(child));
     }
-}
-
-pub fn list_record_fields(specification: &Specification) -> RecordFields {
-    let names = FieldNames::collect(specification);
-    let updated = HashSet::<_>::from_iter(names.updated.iter().map(|it| &it.0));
-    let get_use = |name| match names.selected.contains(name) || updated.contains(name) {
-        _ if names.values.contains(name) => FieldUse::Value,
-        true => FieldUse::Selected,
-        false => FieldUse::Unselected,
-    };
-    let fields = names.declared.iter();
-    RecordFields((fields.map(|it| (it.as_str().to_owned(), get_use(it)))).collect())
 }
 
 /// Warns of an `EXCEPT` on a field that no record has, which leaves the record unchanged.

@@ -9,7 +9,6 @@ mod constants;
 mod environment;
 mod equivalence;
 mod field_names;
-mod fixed_domains;
 pub mod frontend;
 mod interpreter;
 mod level_rules;

@@ -116,11 +116,6 @@ fn format_report(report: &ValidationReport, log_name: &str, model_file: &str) ->
                 HumanCount(count)
             ),
         },
-        (Some(line), _) if let Some(key) = &report.missing_key => {
-            return format!(
-                "Undecided: line {line} of {log_name} may have lost an entry [partial-object]\n  {key}"
-            );
-        }
         (Some(line), None) => {
             format!("Rejected: no behaviour of the model explains line {line} of {log_name}")
         }
@@ -133,11 +128,6 @@ fn format_report(report: &ValidationReport, log_name: &str, model_file: &str) ->
     );
     if report.line.is_some() && report.candidates.is_empty() {
         lines.push("  No instance of the rule has these parameter values.".to_owned());
-    }
-    if let (None, Some(line)) = (report.line, report.first_partial_line) {
-        lines.push(format!(
-            "Line {line} is the first with an object that omits keys. The log is assumed to omit them on purpose."
-        ));
     }
     if report.ignored_line_count > 0 {
         let count = HumanCount(report.ignored_line_count);

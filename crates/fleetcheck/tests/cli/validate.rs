@@ -59,11 +59,15 @@ fn a_line_may_give_any_part_of_a_step() {
             0,
         ),
         (
-            r#"{"state": {"workers": {"1": {"token": 1}}, "holder": 1}}"#,
+            r#"{"state": {"workers": {"1": {"token": 1, "...": "..."}, "...": "..."}, "holder": 1}}"#,
             0,
         ),
-        (r#"{"state": {"workers": [{"token": 0}, {"token": 1}]}}"#, 0),
-        (r#"{"state": {"workers": [{"token": 0}]}}"#, 1),
+        (
+            r#"{"state": {"workers": [{"token": 0, "...": "..."}, {"token": 1, "...": "..."}]}}"#,
+            0,
+        ),
+        (r#"{"state": {"workers": [{"token": 0}, {"token": 1}]}}"#, 1),
+        (r#"{"state": {"workers": [{"token": 0, "...": "..."}]}}"#, 1),
         (r#"{"state": {"workers[2].token": 0}}"#, 1),
         (r#"{"state": {"epoch": 2}}"#, 1),
         (r#"{"rule": "acquire", "state": {"epoch": 0}}"#, 1),

@@ -21,8 +21,10 @@ Positive == n > 0"#;
     sandbox
 }
 
+/// In `state`, `...` stands for the entry that marks an object as partial.
 #[track_caller]
 fn validate_state(sandbox: &Sandbox, model: &str, state: &str, expected_exit_code: i32) {
+    let state = state.replace("...", r#""...": "...""#);
     sandbox.write_file("log.ndjson", format!("{{\"state\": {state}}}\n"));
     sandbox.run_command(&format!("validate {model} log.ndjson"), expected_exit_code);
 }
@@ -32,10 +34,13 @@ fn elements_of_a_set_are_matched_one_to_one() {
     let sandbox = create_sandbox();
     for (elements, expected_exit_code) in [
         (
-            r#"{"type": "ack"}, {"type": "ack"}, {"type": "request"}"#,
+            r#"{"type": "ack", ...}, {"type": "ack", ...}, {"type": "request", ...}"#,
             1,
         ),
-        (r#"{"id": 1}, {"type": "request"}, {"type": "ack"}"#, 0),
+        (
+            r#"{"id": 1, ...}, {"type": "request", ...}, {"type": "ack", ...}"#,
+            0,
+        ),
     ] {
         let state = format!(r#"{{"messages": [{elements}]}}"#);
         validate_state(&sandbox, "Main.tla", &state, expected_exit_code);
@@ -202,7 +207,7 @@ Next == Add(1) \/ \E batch \in SUBSET (1..{size}) : batch = {{}} /\ Add(2)"
 }
 
 #[test]
-fn an_object_has_all_keys_unless_they_are_fields_or_a_fixed_domain() {
+fn an_object_has_all_keys_unless_it_is_marked_partial() {
     let sandbox = Sandbox::new("");
     let body = r#"CONSTANT Nodes
 VARIABLES rows, seeded, owners, queue, sparse, phases
@@ -220,17 +225,24 @@ Next == \/ /\ rows' = Drop(rows, "u1") /\ seeded' = Drop(seeded, "u1") /\ Empty(
     sandbox.write_file("Main.cfg", "INIT Init NEXT Next CONSTANT Nodes = {a, b}");
     for (state, expected_exit_code) in [
         (
-            r#"{"rows": {"u2": {"status": "sent"}, "u1": {"attempts": 1}}}"#,
+            r#"{"rows": {"u2": {"status": "sent", ...}, "u1": {..., "attempts": 1}}}"#,
             0,
         ),
-        (r#"{"rows.u1": {"status": "sent"}}"#, 0),
+        (r#"{"rows.u1": {"status": "sent"}}"#, 1),
+        (r#"{"rows.u1": {"status": "sent", ...}}"#, 0),
+        (r#"{"rows.u1": {"status": "lost", ...}}"#, 1),
+        (r#"{"rows.u1": {"other": 1, ...}}"#, 1),
+        (r#"{"rows": {"u1": {"status": "sent"}, ...}}"#, 1),
+        (r#"{"rows": {"u1": {...}}}"#, 1),
+        (r#"{"rows": {...}}"#, 0),
         (r#"{"rows": {"u1": {"status": "sent"}}}"#, 1),
         (r#"{"rows": {}}"#, 1),
         (r#"{"rows.u1": {}}"#, 1),
         (r#"{"seeded": {"u1": 1}}"#, 1),
         (r#"{"owners": {"b": 0, "a": 0}}"#, 0),
         (r#"{"owners": {"a": 0}}"#, 1),
-        (r#"{"phases": {"a": {"u1": 0, "u2": 0}}}"#, 0),
+        (r#"{"phases": {"a": {"u1": 0, "u2": 0}}}"#, 1),
+        (r#"{"phases": {"a": {"u1": 0, "u2": 0}, ...}}"#, 0),
         (r#"{"phases": {"a": {"u1": 0}}}"#, 1),
         (r#"{"phases": {}}"#, 1),
         (r#"{"queue": {"1": 7}}"#, 1),
@@ -261,28 +273,21 @@ Next == \E k \in DOMAIN table : Add(k)"
         );
         sandbox.write_module("Main", &body);
         for (first, second, expected_exit_code, expected_text) in [
-            (r#"{"a": 1}"#, r#"{"a": 2}"#, 0, "Line 1 is the first"),
-            (
-                r#"{"a": 1}"#,
-                r#"{"a": 2, "b": 0, "c": 0}"#,
-                0,
-                "omits keys",
-            ),
-            (r#"{"a": 1}"#, r#"{"b": 0}"#, 1, "missing in the log"),
+            (r#"{"a": 1}"#, r#"{"a": 2}"#, 1, "explains line 1"),
             (r#"{"b": 0}"#, r#"{"b": 0}"#, 1, "missing in the log"),
             (
-                r#"{"a": 1, "b": 0}"#,
-                r#"{"a": 2}"#,
-                3,
-                "in line 1, but missing in line 2",
+                r#"{"a": 1, "...": "..."}"#,
+                r#"{"a": 2, "b": 0, "c": 0}"#,
+                0,
+                "Accepted",
             ),
             (
                 r#"{"a": 1, "b": 0, "c": 0}"#,
                 r#"{"a": 2, "c": 0}"#,
-                3,
+                1,
                 "--allow partial-object",
             ),
-            ("[1, 0, 0]", r#"{"a": 2}"#, 3, "missing in line 2"),
+            ("[1, 0, 0]", r#"{"a": 2}"#, 1, "explains line 2"),
         ] {
             let lines = [first, second].map(|table| {
                 format!(r#"{{"rule": "Add", "parameters": {{"k": "a"}}, "state": {{"table": {table}}}}}"#)
@@ -306,14 +311,12 @@ fn assert_lost_account_is_noticed(definitions: &str, state: &str) {
         "log.ndjson",
         format!(r#"{{"state": {{"balance": {state}}}}}"#),
     );
-    let mut command = sandbox.create_command("validate Main.tla log.ndjson");
-    let status = command.output().unwrap().status;
-    assert!(!status.success(), "the lost account is accepted");
+    sandbox.run_command("validate Main.tla log.ndjson", 1);
+    sandbox.run_command("validate Main.tla log.ndjson --allow partial-object", 0);
 }
 
 #[test]
-#[should_panic(expected = "the lost account is accepted")]
-fn known_issue_the_loss_of_an_unchanged_initial_row_is_noticed() {
+fn the_loss_of_an_unchanged_initial_row_is_noticed() {
     assert_lost_account_is_noticed(
         r"Init == balance = Accounts
         Next == \E key \in DOMAIN balance : balance' = [balance EXCEPT ![key] = @ + 1]",
@@ -322,8 +325,7 @@ fn known_issue_the_loss_of_an_unchanged_initial_row_is_noticed() {
 }
 
 #[test]
-#[should_panic(expected = "the lost account is accepted")]
-fn known_issue_a_lost_row_is_noticed_if_a_key_is_selected_as_a_field() {
+fn a_lost_row_is_noticed_if_a_key_is_selected_as_a_field() {
     assert_lost_account_is_noticed(
         r"Init == balance = Accounts
         Next == balance.alice < 20 /\ balance' = [key \in DOMAIN balance |-> balance[key] + 1]",
@@ -332,8 +334,7 @@ fn known_issue_a_lost_row_is_noticed_if_a_key_is_selected_as_a_field() {
 }
 
 #[test]
-#[should_panic(expected = "the lost account is accepted")]
-fn known_issue_a_lost_row_is_noticed_within_a_set() {
+fn a_lost_row_is_noticed_within_a_set() {
     assert_lost_account_is_noticed(
         r"Init == balance = {Accounts}
         Next == balance' = {[key \in DOMAIN old |-> old[key] + 1] : old \in balance}",
@@ -500,5 +501,32 @@ Next == \E a \in {"a", "b", "c"} : Put(a) \/ Forward(a)"#;
             serde_json::json!({"rule": "Put", "parameters": {"v": "c"}, "state": {"x": value}});
         sandbox.write_file("log.ndjson", format!("{line}\n"));
         sandbox.run_command("validate Main.tla log.ndjson", expected_exit_code);
+    }
+}
+
+#[test]
+fn an_object_in_a_parameter_has_all_keys() {
+    let sandbox = Sandbox::new("");
+    let body = r"VARIABLE n
+Init == n = 0
+Put(row) == n' = row.a + row.b
+Next == \E row \in [a : 1..2, b : 1..2] : Put(row)";
+    sandbox.write_module("Main", body);
+    sandbox.write_file("Main.cfg", "INIT Init NEXT Next");
+    for (row, options, expected_exit_code) in [
+        (r#"{"a": 1, "b": 2}"#, "", 0),
+        (r#"{"a": 1}"#, "", 1),
+        (r#"{"a": 1, "...": "..."}"#, "", 0),
+        (r#"{"a": 1, "...": 2}"#, "", 1),
+        (r#"{"a": 1}"#, "--allow partial-object", 0),
+    ] {
+        sandbox.write_file(
+            "log.ndjson",
+            format!(r#"{{"rule": "Put", "parameters": {{"row": {row}}}}}"#),
+        );
+        sandbox.run_command(
+            &format!("validate Main.tla log.ndjson {options}"),
+            expected_exit_code,
+        );
     }
 }

@@ -4,13 +4,12 @@ use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
 use super::keys::Line;
-use super::pattern::{Expectation, Omission, Scope, split_name};
+use super::pattern::{Expectation, MatchOptions, split_name};
 use super::tape::{Kind, Pattern, Tape};
 use crate::catalog::{Catalog, Catalogs};
 use crate::{Firing, Interpreter, Notation, Outline, Selector, Value, format_path};
 
-pub(super) const PARTIAL_OBJECT_ADVICE: &str =
-    "to log only a part, use such paths as keys, or give --allow partial-object";
+const PARTIAL_OBJECT_ADVICE: &str = r#"if the object is partial on purpose, add "...": "..." to it, or give --allow partial-object"#;
 
 pub(super) struct Event<'a> {
     /// Whether all `actions` are start states, with which a new behaviour begins.
@@ -20,6 +19,7 @@ pub(super) struct Event<'a> {
     /// The line names no step, so the state may have stayed as it was.
     pub may_stutter: bool,
     pub fields: Vec<Field<'a>>,
+    match_options: MatchOptions,
 }
 
 /// The value after the step, at `path` within `variable`.
@@ -28,7 +28,6 @@ pub(super) struct Field<'a> {
     pub path: &'a str,
     /// Its key is the variable's name and `path`.
     pub pattern: Pattern<'a>,
-    omission: Omission<'a>,
 }
 
 impl PartialEq for Field<'_> {
@@ -56,9 +55,7 @@ pub(super) struct Names<'m> {
     /// The start states and the rules that have a name.
     declarations: FxHashMap<&'m str, [Vec<usize>; 2]>,
     pub all_rules: Vec<usize>,
-    /// By variable, the value that it has in all start states.
-    pub initial_values: Vec<Option<Value>>,
-    allows_partial_objects: bool,
+    match_options: MatchOptions,
 }
 
 impl<'m> Names<'m> {
@@ -88,8 +85,10 @@ impl<'m> Names<'m> {
                 .collect(),
             declarations,
             all_rules: (0..outline.rules.len()).collect(),
-            initial_values: list_initial_values(interpreter),
-            allows_partial_objects,
+            match_options: MatchOptions {
+                notation: outline.notation,
+                allows_partial_objects,
+            },
         }
     }
 
@@ -113,8 +112,8 @@ impl<'m> Names<'m> {
                 ("rule", Kind::Text(rule)) => {
                     line.rule.is_none() && self.find_declarations(rule).is_ok()
                 }
-                ("parameters", Kind::Object) => line.parameters.is_none(),
-                ("state", Kind::Object) => {
+                ("parameters", Kind::Object { .. }) => line.parameters.is_none(),
+                ("state", Kind::Object { .. }) => {
                     line.state.is_none() && value.list_children().any(is_variable)
                 }
                 _ => false,
@@ -162,6 +161,7 @@ impl<'m> Names<'m> {
             actions,
             may_stutter: rule.is_none() && !has_parameters,
             fields: self.resolve_fields(state)?,
+            match_options: self.match_options,
         }))
     }
 
@@ -183,13 +183,6 @@ impl<'m> Names<'m> {
                 variable,
                 path,
                 pattern,
-                omission: match self.allows_partial_objects {
-                    true => Omission::Allowed,
-                    false => Omission::OfVariable {
-                        initial_value: self.initial_values[variable].as_ref(),
-                        fixed_depth: self.outline.fixed_depths[variable],
-                    },
-                },
             });
         }
         Ok(fields)
@@ -222,28 +215,13 @@ impl<'m> Names<'m> {
                 .domain
                 .iter()
                 .flatten();
-            let indexes = domain.positions(|value| pattern.matches_value(value, self.outline));
+            let indexes =
+                domain.positions(|value| pattern.matches_value(value, self.match_options));
             action.selection[position] = indexes.exactly_one().ok();
             action.parameters.push((position, pattern));
         }
         Some(action)
     }
-}
-
-fn list_initial_values(interpreter: &impl Interpreter) -> Vec<Option<Value>> {
-    let outline = interpreter.get_outline();
-    let firings = (0..outline.start_states.len())
-        .flat_map(|index| interpreter.fire_declaration(index, &[], None))
-        .collect_vec();
-    let states = firings.iter().filter_map(Firing::get_successor);
-    let find_value = |variable| {
-        let first = states.clone().next()?;
-        (states
-            .clone()
-            .all(|it| interpreter.has_equal_variable(it, first, variable)))
-        .then(|| interpreter.read_variable(first, variable))
-    };
-    (0..outline.variables.len()).map(find_value).collect()
 }
 
 /// Lists the members of the object that a line has under `key`.
@@ -252,7 +230,7 @@ fn get_entries<'a>(
     tape: &'a Option<Tape<'a>>,
 ) -> Result<impl Iterator<Item = Pattern<'a>> + Clone + use<'a>, String> {
     match tape.as_ref().map(Tape::get_root) {
-        Some(pattern) if !matches!(pattern.get_kind(), Kind::Object) => {
+        Some(pattern) if !matches!(pattern.get_kind(), Kind::Object { .. }) => {
             Err(format!("{key:?} is {pattern}, expected an object"))
         }
         object => Ok(object.into_iter().flat_map(Pattern::list_children)),
@@ -277,7 +255,6 @@ impl<'a> Event<'a> {
         source: Option<&I::State>,
         mut visit: impl FnMut(usize, Firing<I::State>),
     ) {
-        let outline = interpreter.get_outline();
         for action in self
             .actions
             .iter()
@@ -286,7 +263,7 @@ impl<'a> Event<'a> {
             let has_arguments = |arguments: &[Value]| {
                 action.parameters.iter().all(|&(position, pattern)| {
                     (arguments.get(position))
-                        .is_none_or(|argument| pattern.matches_value(argument, outline))
+                        .is_none_or(|argument| pattern.matches_value(argument, self.match_options))
                 })
             };
             for firing in interpreter.fire_instances(
@@ -327,7 +304,7 @@ impl<'a> Event<'a> {
             let is_repeated =
                 interpreter.has_equal_variable(state, previous_state, fields[0].variable)
                     && previous_fields == Some(fields);
-            is_repeated || compare_fields(interpreter, state, fields).is_none()
+            is_repeated || compare_fields(interpreter, state, fields, self.match_options).is_none()
         })
     }
 
@@ -340,7 +317,8 @@ impl<'a> Event<'a> {
         let mut end = 0;
         self.group_fields().find_map(|fields| {
             end += fields.len();
-            let (index, difference) = compare_fields(interpreter, state, fields)?;
+            let (index, difference) =
+                compare_fields(interpreter, state, fields, self.match_options)?;
             Some((end - fields.len() + index, difference))
         })
     }
@@ -378,7 +356,7 @@ impl<'a> Event<'a> {
             };
             let find_position = |arguments: &[Value]| {
                 let mut mismatches = action.parameters.iter().filter(|&&(position, pattern)| {
-                    (arguments.get(position)).is_some_and(|it| !pattern.matches_value(it, outline))
+                    (arguments.get(position)).is_some_and(|it| !pattern.matches_value(it, self.match_options))
                 });
                 let &(position, _) = mismatches.clone().next()?;
                 mismatches.all(|it| lacks_value(arguments, it.0)).then_some(position)
@@ -413,15 +391,12 @@ fn compare_fields<I: Interpreter>(
     interpreter: &I,
     state: &I::State,
     fields: &[Field],
+    options: MatchOptions,
 ) -> Option<(usize, String)> {
     let (outline, variable) = (interpreter.get_outline(), fields.first()?.variable);
     let value = &interpreter.read_variable(state, variable);
-    let scope = Scope {
-        outline,
-        omission: fields[0].omission,
-    };
     (fields.iter().enumerate()).find_map(|(index, &Field { path, pattern, .. })| {
-        let mismatch = pattern.compare_at(path, value, scope).err()?;
+        let mismatch = pattern.compare_at(path, value, options).err()?;
         let root = Selector::Field(outline.variables[variable][..].into());
         let selectors =
             (mismatch.parents.iter().rev()).map(|(value, index)| value.get_selector(*index));

@@ -10,7 +10,6 @@ mod monitor;
 mod pattern;
 mod prediction;
 mod segments;
-mod shown_keys;
 mod tape;
 
 use std::collections::BTreeSet;
@@ -22,12 +21,11 @@ use serde::Serialize;
 
 use crate::{Binding, Interpreter};
 use batch::{EventBatch, create_chunks};
-use event::{Names, PARTIAL_OBJECT_ADVICE};
+use event::Names;
 use lines::{LineReader, ParsedLine};
 use monitor::Monitor;
 use prediction::Predictor;
 use segments::apply_batch;
-use shown_keys::ShownKeys;
 
 /// The fewest lines that are worth a task of their own.
 const CHUNK_LINES: usize = 64;
@@ -43,7 +41,7 @@ pub struct ValidationOptions {
     pub max_unlogged_steps: Option<usize>,
     /// The most states that are kept after a line, and that unlogged steps add to them.
     pub max_states: usize,
-    /// An object in `state` may omit any key.
+    /// Every object may omit keys, as if it were marked partial.
     pub allows_partial_objects: bool,
 }
 
@@ -54,7 +52,7 @@ pub enum ValidationStatus {
     Accepted,
     /// No behaviour explains `line`.
     Rejected,
-    /// No behaviour within the bounds explains `line`, and a bound excluded some. Or `line` has a `missing_key`.
+    /// No behaviour within the bounds explains `line`, and a bound excluded some.
     Undecided,
 }
 
@@ -67,10 +65,6 @@ pub struct ValidationReport {
     pub candidates: Vec<Candidate>,
     /// The bound that made the outcome undecided.
     pub exhausted_bound: Option<String>,
-    /// Describes a key that an earlier line had, and that `line` omits although the model has it.
-    pub missing_key: Option<String>,
-    /// The first line with an object that omits a key of a fixed domain.
-    pub first_partial_line: Option<u64>,
     /// Whether a larger `max_states` could change the outcome.
     pub has_exceeded_max_states: bool,
     pub explained_line_count: u64,
@@ -116,15 +110,12 @@ pub(crate) fn validate_log(
     stop: &CancellationToken,
 ) -> Result<ValidationReport, ValidationError> {
     let names = Names::new(interpreter, options.allows_partial_objects);
-    let mut shown_keys = ShownKeys::new(interpreter.get_outline());
     let mut monitor = Monitor::new(interpreter, options, list_unlogged_rules(&names, options)?);
     let mut report = ValidationReport {
         outcome: ValidationStatus::Accepted,
         line: None,
         candidates: Vec::new(),
         exhausted_bound: None,
-        missing_key: None,
-        first_partial_line: None,
         has_exceeded_max_states: false,
         explained_line_count: 0,
         ignored_line_count: 0,
@@ -160,16 +151,7 @@ pub(crate) fn validate_log(
             }
             match (line, event) {
                 (_, Err(message)) => return Err(ValidationError::Line(number, message.clone())),
-                (_, Ok(Some(event))) => {
-                    let missing_key = shown_keys.add_event(event, number, &names.initial_values);
-                    report.first_partial_line = shown_keys.first_partial_line;
-                    if let Some(key) = missing_key.filter(|_| !options.allows_partial_objects) {
-                        report.missing_key = Some(format!("{key}; {PARTIAL_OBJECT_ADVICE}"));
-                        (report.outcome, report.line) = (ValidationStatus::Undecided, Some(number));
-                        return Ok(report);
-                    }
-                    report.explained_line_count += 1;
-                }
+                (_, Ok(Some(_))) => report.explained_line_count += 1,
                 (ParsedLine::Object(_), _) => report.ignored_line_count += 1,
                 _ => report.is_truncated |= matches!(line, ParsedLine::Truncated),
             }

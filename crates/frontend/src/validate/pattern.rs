@@ -1,8 +1,8 @@
-//! Compares a JSON value of a log line, as a partial description, with a model's value.
+//! Compares a JSON value of a log line with a model's value.
 
 use super::matching::has_perfect_matching;
 use super::tape::{Kind, Pattern};
-use crate::{FieldUse, Notation, Outline, Value};
+use crate::{Notation, Outline, Value};
 
 /// Where a value differs from a pattern.
 pub(super) struct Mismatch<'a> {
@@ -20,56 +20,17 @@ pub(super) enum Expectation<'a> {
     Absence,
 }
 
-/// Tells which objects may omit keys.
 #[derive(Clone, Copy)]
-pub(super) struct Scope<'a> {
-    pub outline: &'a Outline,
-    pub omission: Omission<'a>,
-}
-
-#[derive(Clone, Copy)]
-pub(super) enum Omission<'a> {
-    /// Any key may be omitted.
-    Allowed,
-    /// Within a set or a parameter, only a field of a record.
-    OfElement,
-    /// Within a variable, a field of a record, or an entry of a fixed domain that has its initial value.
-    OfVariable {
-        /// The compared value in all start states.
-        initial_value: Option<&'a Value>,
-        /// As [`Outline::fixed_depths`], for the compared value.
-        fixed_depth: usize,
-    },
-}
-
-impl Omission<'_> {
-    fn enter_child(self, value: &Value, index: usize) -> Self {
-        let Self::OfVariable {
-            initial_value,
-            fixed_depth,
-        } = self
-        else {
-            return self;
-        };
-        let has_same_keys =
-            |it: &&Value| fixed_depth > 0 && it.count_children() == value.count_children();
-        Self::OfVariable {
-            initial_value: initial_value
-                .filter(has_same_keys)
-                .map(|it| it.get_child(index)),
-            fixed_depth: fixed_depth.saturating_sub(1),
-        }
-    }
-
-    fn has_initial_value(self, value: &Value) -> bool {
-        matches!(self, Self::OfVariable { initial_value: Some(it), .. } if it == value)
-    }
+pub(super) struct MatchOptions {
+    pub notation: Notation,
+    /// Every object counts as marked partial.
+    pub allows_partial_objects: bool,
 }
 
 type Comparison<'a> = Result<(), Box<Mismatch<'a>>>;
 
 impl<'a> Pattern<'a> {
-    pub fn matches_value(self, value: &Value, outline: &Outline) -> bool {
+    pub fn matches_value(self, value: &Value, options: MatchOptions) -> bool {
         match (self.get_kind(), value) {
             (Kind::Null, Value::Undefined) => true,
             (Kind::Boolean(expected), Value::Boolean(actual)) => expected == actual,
@@ -77,32 +38,31 @@ impl<'a> Pattern<'a> {
             (Kind::Integer(expected), Value::Symbol(name)) => {
                 get_scalarset_index(name).and_then(|text| text.parse().ok()) == Some(*expected)
             }
-            (Kind::Text(text), _) => has_text(value, text, outline.notation),
+            (Kind::Text(text), _) => has_text(value, text, options.notation),
             (Kind::Array, Value::Set(elements)) => {
                 let patterns = Vec::from_iter(self.list_children());
                 patterns.len() == elements.len()
                     && has_perfect_matching(elements.len(), |pattern, element| {
-                        patterns[pattern].matches_value(&elements[element], outline)
+                        patterns[pattern].matches_value(&elements[element], options)
                     })
             }
-            _ => {
-                let scope = Scope {
-                    outline,
-                    omission: Omission::OfElement,
-                };
-                (self.compare_children(value, scope)).is_some_and(|result| result.is_ok())
-            }
+            _ => (self.compare_children(value, options)).is_some_and(|result| result.is_ok()),
         }
     }
 
     /// Compares the pattern with the part of `value` at `path`, such as `[1].phase`.
-    pub fn compare_at(self, path: &'a str, value: &'a Value, scope: Scope) -> Comparison<'a> {
+    pub fn compare_at(
+        self,
+        path: &'a str,
+        value: &'a Value,
+        options: MatchOptions,
+    ) -> Comparison<'a> {
         if let Some((component, rest)) = split_component(path) {
-            return self.compare_component(component, rest, value, 0, scope);
+            return (self.compare_component(component, rest, value, 0, options)).map(drop);
         }
-        match self.compare_children(value, scope) {
+        match self.compare_children(value, options) {
             Some(result) => result,
-            None if self.matches_value(value, scope.outline) => Ok(()),
+            None if self.matches_value(value, options) => Ok(()),
             None => Err(create_mismatch(value, Expectation::Pattern(self))),
         }
     }
@@ -126,7 +86,7 @@ impl<'a> Pattern<'a> {
         };
         match (split_component(path), self.get_kind()) {
             (Some((component, rest)), _) => descend(self, component, rest),
-            (None, Kind::Object) => self
+            (None, Kind::Object { .. }) => self
                 .list_children()
                 .find_map(|it| descend(it, it.get_key(), "")),
             (None, _) => {
@@ -138,23 +98,25 @@ impl<'a> Pattern<'a> {
     }
 
     /// Returns `None` unless the pattern describes the children of `value` one by one.
-    fn compare_children(self, value: &'a Value, scope: Scope) -> Option<Comparison<'a>> {
+    fn compare_children(self, value: &'a Value, options: MatchOptions) -> Option<Comparison<'a>> {
         let mut children = self.list_children().enumerate();
         match (self.get_kind(), value) {
-            (Kind::Object, Value::Record(_) | Value::Map(_) | Value::Sequence(_)) => {
-                let comparison = children.try_for_each(|(hint, child)| {
-                    child.compare_component(child.get_key(), "", value, hint, scope)
-                });
-                Some(comparison.and_then(|()| self.check_missing_keys(value, scope)))
-            }
+            (
+                &Kind::Object { is_partial },
+                Value::Record(_) | Value::Map(_) | Value::Sequence(_),
+            ) => Some(self.compare_entries(
+                value,
+                is_partial || options.allows_partial_objects,
+                options,
+            )),
             // In TLA+, a record is also a function.
-            (Kind::Array, Value::Record(_)) if scope.outline.notation != Notation::Tla => None,
+            (Kind::Array, Value::Record(_)) if options.notation != Notation::Tla => None,
             (Kind::Array, Value::Record(_) | Value::Map(_) | Value::Sequence(_))
                 if children.clone().count() == value.count_children() =>
             {
                 Some(
                     children.try_for_each(|(index, child)| {
-                        child.compare_child("", value, index, scope)
+                        child.compare_child("", value, index, options)
                     }),
                 )
             }
@@ -162,32 +124,18 @@ impl<'a> Pattern<'a> {
         }
     }
 
-    /// Fails if this object lacks a key of `value` that `scope` requires.
-    fn check_missing_keys(self, value: &'a Value, scope: Scope) -> Comparison<'a> {
-        let is_empty = self.list_children().next().is_none();
-        let fields = &scope.outline.record_fields;
-        let is_partial_allowed = match (scope.omission, scope.outline.notation) {
-            (Omission::Allowed, _) => true,
-            (_, Notation::Murphi) => matches!(value, Value::Record(_)),
-            (Omission::OfElement, _) => !is_empty && fields.is_record(value, FieldUse::Unselected),
-            _ => !is_empty && fields.is_record(value, FieldUse::Selected),
-        };
-        if is_partial_allowed {
-            return Ok(());
-        }
+    /// Compares the entries of this object with `value`. Unless it is partial, it must have every key.
+    fn compare_entries(
+        self,
+        value: &'a Value,
+        is_partial: bool,
+        options: MatchOptions,
+    ) -> Comparison<'a> {
         let mut is_logged = vec![false; value.count_children()];
         for (hint, child) in self.list_children().enumerate() {
-            if let Some(index) =
-                find_component(value, child.get_key(), hint, scope.outline.notation)
-            {
-                is_logged[index] = true;
-            }
+            is_logged[child.compare_component(child.get_key(), "", value, hint, options)?] = true;
         }
-        let is_required = |index| {
-            let omission = scope.omission.enter_child(value, index);
-            is_empty || !omission.has_initial_value(value.get_child(index))
-        };
-        let Some(index) = (0..is_logged.len()).find(|&it| !is_logged[it] && is_required(it)) else {
+        let Some(index) = is_logged.iter().position(|&it| !it && !is_partial) else {
             return Ok(());
         };
         let mut mismatch = create_mismatch(value.get_child(index), Expectation::Absence);
@@ -195,17 +143,19 @@ impl<'a> Pattern<'a> {
         Err(mismatch)
     }
 
+    /// Returns the index of `component` in `value`.
     fn compare_component(
         self,
         component: &'a str,
         rest: &'a str,
         value: &'a Value,
         hint: usize,
-        scope: Scope,
-    ) -> Comparison<'a> {
-        let index = find_component(value, component, hint, scope.outline.notation)
+        options: MatchOptions,
+    ) -> Result<usize, Box<Mismatch<'a>>> {
+        let index = find_component(value, component, hint, options.notation)
             .ok_or_else(|| create_mismatch(value, Expectation::Component(component)))?;
-        self.compare_child(rest, value, index, scope)
+        self.compare_child(rest, value, index, options)
+            .map(|()| index)
     }
 
     fn compare_child(
@@ -213,13 +163,9 @@ impl<'a> Pattern<'a> {
         path: &'a str,
         value: &'a Value,
         index: usize,
-        scope: Scope,
+        options: MatchOptions,
     ) -> Comparison<'a> {
-        let scope = Scope {
-            omission: scope.omission.enter_child(value, index),
-            ..scope
-        };
-        (self.compare_at(path, value.get_child(index), scope)).map_err(|mut mismatch| {
+        (self.compare_at(path, value.get_child(index), options)).map_err(|mut mismatch| {
             mismatch.parents.push((value, index));
             mismatch
         })

@@ -103,7 +103,9 @@ impl Predictor {
         // The order and the keys of the template apply if `pattern` has the same components.
         let children = pattern.list_children().enumerate();
         let indexes = children.map(|(index, child)| match (pattern.get_kind(), &*value) {
-            (Kind::Object, _) => find_component(value, child.get_key(), index, self.notation),
+            (Kind::Object { .. }, _) => {
+                find_component(value, child.get_key(), index, self.notation)
+            }
             (_, Value::Record(_) | Value::Map(_)) => Some(index),
             _ => None,
         });
@@ -137,7 +139,7 @@ impl Predictor {
                     false => Value::Sequence(elements),
                 }
             }
-            Kind::Object => {
+            Kind::Object { .. } => {
                 let entries = pattern.list_children().map(|child| {
                     let name = child.get_key();
                     let key = name

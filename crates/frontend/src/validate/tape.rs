@@ -8,6 +8,9 @@ use itertools::Itertools;
 use serde::Deserialize;
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Unexpected, Visitor};
 
+/// The key and the value of the entry that marks an object as partial.
+const PARTIAL_MARKER: &str = "...";
+
 /// The nodes of a value in preorder.
 pub(super) struct Tape<'a>(Vec<Node<'a>>);
 
@@ -26,7 +29,10 @@ pub(super) enum Kind<'a> {
     Integer(i64),
     Text(Cow<'a, str>),
     Array,
-    Object,
+    Object {
+        /// It had the entry `"...": "..."`, which is not among its children.
+        is_partial: bool,
+    },
 }
 
 /// A node with its descendants.
@@ -65,10 +71,11 @@ impl Display for Pattern<'_> {
             Kind::Integer(value) => value.fmt(formatter),
             Kind::Text(text) => write!(formatter, "{text:?}"),
             Kind::Array => write!(formatter, "[{}]", self.list_children().format(", ")),
-            Kind::Object => {
+            Kind::Object { is_partial } => {
                 let entries =
                     (self.list_children()).map(|child| format!("{:?}: {child}", child.get_key()));
-                write!(formatter, "{{{}}}", entries.format(", "))
+                let marker = is_partial.then(|| format!("{PARTIAL_MARKER:?}: {PARTIAL_MARKER:?}"));
+                write!(formatter, "{{{}}}", entries.chain(marker).format(", "))
             }
         }
     }
@@ -169,9 +176,16 @@ impl<'de> Visitor<'de> for Writer<'_, 'de> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<(), A::Error> {
         let length = self.0.len();
+        let mut is_partial = false;
         while let Some(Key(key)) = entries.next_key()? {
+            let index = self.0.len();
             entries.next_value_seed(Writer::append_node(self.0, key))?;
+            let entry = &self.0[index];
+            if entry.key == PARTIAL_MARKER && entry.kind == Kind::Text(PARTIAL_MARKER.into()) {
+                self.0.pop();
+                is_partial = true;
+            }
         }
-        self.complete_node(length, Kind::Object)
+        self.complete_node(length, Kind::Object { is_partial })
     }
 }

@@ -160,9 +160,7 @@ fn create_outline(model: &TypedModel, variables: Vec<String>) -> Outline {
         doubts: doubts.collect(),
         warnings: Vec::new(),
         notation: Notation::Murphi,
-        fixed_depths: vec![usize::MAX; variables.len()],
         variables,
-        record_fields: Default::default(),
         constants: constants.collect(),
         has_constraints: !model.assumptions.is_empty(),
         assumptions: (model

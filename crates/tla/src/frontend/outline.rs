@@ -8,8 +8,6 @@ use fleetcheck_model::DeadlockMode;
 use itertools::Itertools;
 
 use super::normalization::join_tokens;
-use crate::field_names::list_record_fields;
-use crate::fixed_domains::list_fixed_depths;
 use crate::{
     ActionId, Binder, Builtin, Definition, Expr, ExprKind, Interpreter, Level, LocalId, Span,
     Specification,
@@ -285,8 +283,6 @@ pub fn create_outline(
     Outline {
         notation: Notation::Tla,
         variables: specification.variables.clone(),
-        fixed_depths: list_fixed_depths(specification),
-        record_fields: list_record_fields(specification),
         constants: constants.collect(),
         assumptions: constraints.chain(temporal_assumptions.unique()).collect(),
         has_constraints: !(specification.constraints.is_empty()

@@ -47,13 +47,27 @@ whose use depends on caches, and exceeding it was a doubt. It has none now: anot
 
 ## Hidden assignments
 
-A list of partial operators missed applications, type errors, and a visible failure behind a hidden condition. Adding applications to it would doubt every table of counters.
-Instead each hidden variable has a shape: integer, Boolean, set, sequence, function, or fixed keys with the shapes of their items. It is the least one that covers
-the initial values and every assignment. Two states with equal views then differ only in values of equal shapes. An operator may read a hidden value if its failure is
-decided by that shape and its visible operands, and a hidden condition may skip only what cannot fail. By induction on the expression, an assignment fails in both states or in neither.
+This mechanism was fixed three times, so its design was reviewed.
 
-Visible variables have no shape, so `IF count < 3 THEN count + x ELSE 0` is a spurious doubt. Two failures are deliberately not counted, or every history and counter
-would be a doubt: incomparable elements or keys, and the overflow of a sum with a visible operand.
+| Design | What it missed |
+|---|---|
+| A list of partial operators | Applications, type errors, and a visible failure behind a hidden condition |
+| A shape per hidden variable: integer, set, sequence, or fixed keys | Incomparable elements or keys, overflows, and messages. A shape said nothing about elements, bounds or visible variables, so those failures were exempted, or every history and counter would have been a doubt |
+| **A type per variable, and no exemption** | Chosen |
+
+The cause was the same each time: the analysis knew too little to prove the ordinary case, and assumed it. Now an abstract interpretation of `Init` and `Next`
+(`crates/tla/src/inference`) gives every variable, visible or not, a union of integer bounds, atoms, sets, records, sequences and maps. Every `x' = e`, `x' \in S` and
+`x' \subseteq S` counts as an assignment, and guards are ignored, so the types cover all reachable states of the specification without its view.
+
+**Soundness.** An operator may fail on any operand unless it has a rule, and a rule names the types on which it cannot fail. A hidden operand outside them is the doubt. A hidden value
+may skip only what cannot fail: a branch, the rest of a quantifier, the body of a function constructor, or the predicate of a set that is tested for membership. A recursion may read none.
+By induction on the expression, an evaluation fails in both of two states with equal views, or in neither. Messages of `Print` and `Assert` are evaluated like any operand.
+
+**Counters.** Without its view, a counter on a cycle always overflows, after 2^31 steps. So the proof needs a horizon. The depth of the search is no use: a view with depth 1 hides
+`n + 40000`, which fails at step 53,688. The horizon is 2^24 steps instead, which admits an increment of up to 64 per step, also through other counters.
+
+Ignoring guards costs precision. A visible `n` with `n < 3 /\ n' = n + 1` is a counter, so the hidden `total + n` is a spurious doubt. So is an `EXCEPT` on a hidden function whose domain grows.
+None of the 8 public configurations with a `VIEW` changed its verdict or its doubts.
 
 The recursive sum had one unsound form: a function whose domain lacks the remainder after some choice. Its domain must now be a `SUBSET`. A prime on the chosen
 element would also be unsound, but is refused anyway.

@@ -10,6 +10,7 @@ mod environment;
 mod equivalence;
 mod field_names;
 pub mod frontend;
+mod inference;
 mod interpreter;
 mod level_rules;
 mod levels;

@@ -2,14 +2,11 @@
 //!
 //! If only the assignments of hidden variables read one, states with equal views have equal steps and
 //! properties, so the view hides no violation other than a failure of such an assignment, for which see
-//! [`assignments`].
-
-mod assignments;
-mod shape;
+//! [`inference`](crate::inference).
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use self::assignments::{HiddenAssignments, HiddenRead, get_variable};
+use crate::inference::{HiddenRead, infer_findings};
 use crate::limits::grow_stack;
 use crate::{
     Binder, Builtin, Definition, DefinitionId, Expr, ExprKind, LocalId, Specification, VariableId,
@@ -87,7 +84,7 @@ impl Specification {
             specification: self,
             unused: hidden.iter().copied().filter(is_unused).collect(),
             hidden,
-            found: HiddenAssignments::default(),
+            locals: HashMap::new(),
             assignments: HashMap::new(),
             tested_locals: HashSet::new(),
         };
@@ -98,10 +95,23 @@ impl Specification {
             &self.action_properties,
         ];
         let behavior = self.behavior.as_ref()?;
-        let mut formulas = named.into_iter().flatten();
+        let formulas = Vec::from_iter(named.into_iter().flatten().map(|it| &it.formula));
         (finder.list_assignments(&behavior.next).err())
-            .or_else(|| formulas.find_map(|it| self.find_variable(&it.formula, &finder.hidden)))
-            .or_else(|| (finder.found).find_partial_read(self, &behavior.init, &finder.hidden))
+            .or_else(|| (formulas.iter()).find_map(|it| self.find_variable(it, &finder.hidden)))
+            .or_else(|| {
+                let variable = *finder.hidden.first()?;
+                let findings = infer_findings(self, &finder.hidden, &formulas);
+                findings.map_or(Some((view.span, variable)), |it| it.partial_read)
+            })
+    }
+}
+
+/// Returns the variable that `node` is.
+fn get_variable(node: &Expr) -> Option<VariableId> {
+    match &node.kind {
+        ExprKind::Variable(variable) => Some(*variable),
+        ExprKind::Builtin(Builtin::MappedVariable, operands) => get_variable(&operands[0]),
+        _ => None,
     }
 }
 
@@ -110,8 +120,8 @@ struct ReadFinder<'a> {
     hidden: VariableSet,
     /// The hidden variables of which the view has no part.
     unused: VariableSet,
-    /// Only the uses of its `LET` definitions count as reads.
-    found: HiddenAssignments<'a>,
+    /// The definitions of the `LET`s around actions. Only their uses count as reads.
+    locals: HashMap<LocalId, &'a Definition>,
     tested_locals: HashSet<LocalId>,
     /// The results of [`Self::list_assignments`]. An entry is `None` while it is being computed.
     assignments: HashMap<DefinitionId, Option<VariableSet>>,
@@ -138,7 +148,6 @@ impl<'a> ReadFinder<'a> {
                     && let Some(variable) = get_variable(&target[0])
                     && self.unused.contains(&variable) =>
             {
-                self.found.values.push((variable, &operands[1]));
                 return Ok([variable].into());
             }
             ExprKind::Builtin(Unchanged, operands) => return self.list_unchanged(&operands[0]),
@@ -149,23 +158,19 @@ impl<'a> ReadFinder<'a> {
                 (arms.iter().map(|arm| &arm.1).chain(other.as_deref())).collect(),
             ),
             ExprKind::Binder(Binder::Exists, bounds, body) => {
-                self.found.bounds.extend(bounds);
                 (bounds.iter().map(|bound| &bound.set).collect(), vec![body])
             }
             ExprKind::Let(definitions, body) => {
-                (self.found.locals).extend(definitions.iter().map(|(id, it)| (*id, it)));
+                (self.locals).extend(definitions.iter().map(|(id, it)| (*id, it)));
                 (Vec::new(), vec![body])
             }
             ExprKind::Local(id, arguments)
-                if let Some(&definition) =
-                    self.found.locals.get(id).filter(|it| !it.is_recursive) =>
+                if let Some(&definition) = self.locals.get(id).filter(|it| !it.is_recursive) =>
             {
-                self.add_arguments(definition, arguments);
                 (arguments.iter().collect(), vec![&definition.body])
             }
             ExprKind::Call(id, arguments) if self.assignments.get(id) != Some(&None) => {
                 arguments.iter().try_for_each(|it| self.refuse_reads(it))?;
-                self.add_arguments(&self.specification.definitions[*id], arguments);
                 if !self.assignments.contains_key(id) {
                     self.assignments.insert(*id, None);
                     let body = &self.specification.definitions[*id].body;
@@ -182,12 +187,6 @@ impl<'a> ReadFinder<'a> {
             assigned.extend(grow_stack(|| self.list_assignments(alternative))?);
         }
         Ok(assigned)
-    }
-
-    fn add_arguments(&mut self, definition: &Definition, arguments: &'a [Expr]) {
-        for (&parameter, argument) in definition.parameters.iter().zip(arguments) {
-            (self.found.arguments.entry(parameter).or_default()).push(argument);
-        }
     }
 
     fn list_unchanged(&mut self, operand: &'a Expr) -> Result<VariableSet, HiddenRead> {
@@ -217,7 +216,7 @@ impl<'a> ReadFinder<'a> {
         let mut pending = vec![expression];
         while let Some(node) = pending.pop() {
             if let ExprKind::Local(id, _) = &node.kind
-                && let Some(&definition) = self.found.locals.get(id)
+                && let Some(&definition) = self.locals.get(id)
                 && self.tested_locals.insert(*id)
             {
                 grow_stack(|| self.refuse_reads(&definition.body))?;

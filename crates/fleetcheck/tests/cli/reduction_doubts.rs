@@ -461,6 +461,21 @@ fn a_view_is_a_doubt_only_if_something_depends_on_what_it_hides() {
             Some(5),
         ),
         (r"sent' \in {sent + 1}", "TRUE", Some(5)),
+        (
+            r"Assert(TRUE, <<sent>>) /\ sent' = sent + 1",
+            "PrintT(sent)",
+            None,
+        ),
+        (
+            r"Assert(TRUE, 1 \div (900000 - sent)) /\ sent' = sent + 1",
+            "TRUE",
+            Some(5),
+        ),
+        (
+            "sent' = sent + 1",
+            r"PrintT(1 \div (900000 - sent))",
+            Some(8),
+        ),
     ] {
         let result = check_main(&create_view_sandbox(action, invariant), "--allow view", 0);
         assert_eq!(
@@ -520,6 +535,19 @@ fn counters_and_histories_that_a_view_hides_are_no_doubt() {
         ),
         ("= <<>>", "(key :> phase) @@ ghost", "ghost"),
         (r#"= "none""#, "[last |-> key]", "phase"),
+        (
+            "= {}",
+            r"ghost \cup {<<key, ticks'>>}",
+            r"{it \in ghost : it[2] > ticks - 3}",
+        ),
+        (
+            "= {}",
+            r#"ghost \cup {[kind |-> "a"], [to |-> {key}]}"#,
+            "{}",
+        ),
+        ("= 0", r"ghost + Cardinality({key, phase})", "ghost - 64"),
+        ("= 0", "Print(ghost + 1, ghost + 1)", "ghost"),
+        ("= 0", "IF ticks' = 3 THEN 0 ELSE ghost", "ticks'"),
     ] {
         assert_eq!(find_ghost_doubt(initial, first, second), None, "{first}");
     }
@@ -571,14 +599,59 @@ fn a_hidden_value_that_decides_whether_an_assignment_fails_is_a_doubt() {
             "IF ticks = 50000 THEN [a |-> 0] ELSE <<>>",
         ),
         (r"\in {0, 1}", "ghost + 1", late_text),
+        ("= 0", "ghost + 40000", "ghost"),
+        ("= 0", "ghost + ticks", "ghost"),
+        ("= 0", r"ghost + 20000 * phase", "ghost"),
+        (
+            "= {}",
+            r"ghost \cup {phase}",
+            r#"IF ticks = 50000 THEN {"a"} ELSE {}"#,
+        ),
+        (
+            "= {}",
+            r"ghost \ {phase}",
+            r#"IF ticks = 50000 THEN {"a"} ELSE {}"#,
+        ),
+        (
+            "= {}",
+            r"IF phase \in ghost THEN {} ELSE ghost",
+            r#"IF ticks = 50000 THEN {"a"} ELSE {}"#,
+        ),
+        (
+            "= {}",
+            r"ghost \cup {[a |-> 1]}",
+            r#"IF ticks = 50000 THEN {[a |-> "a"]} ELSE {}"#,
+        ),
+        (
+            "= <<>>",
+            "(key :> 0) @@ ghost",
+            "IF ticks = 50000 THEN [a |-> 0] ELSE <<>>",
+        ),
+        (
+            "= <<1>>",
+            "[ghost EXCEPT ![1] = 0]",
+            "IF ticks = 50000 THEN [a |-> 0] ELSE <<1>>",
+        ),
+        ("= 0", r"Print(1 \div (50000 - ticks), 0)", "ghost"),
+        (
+            "= 0",
+            r"IF PrintT(1 \div (50000 - ticks)) THEN 0 ELSE 1",
+            "ghost",
+        ),
+        (
+            "= 0",
+            r"IF Assert(TRUE, 1 \div (50000 - ticks)) THEN 0 ELSE 1",
+            "ghost",
+        ),
+        ("= 0", r"IF ticks' = 50000 THEN 1 \div 0 ELSE 0", "ghost"),
+        ("= 0", r"IF UNCHANGED ticks THEN 1 \div 0 ELSE 0", "ghost"),
     ] {
         assert_eq!(find_ghost_doubt(initial, first, second), Some(5), "{first}");
     }
 }
 
 #[test]
-#[should_panic(expected = "the error is hidden")]
-fn known_issue_incomparable_elements_of_a_hidden_set_are_found() {
+fn incomparable_elements_of_a_hidden_set_are_found() {
     let body = r#"VARIABLES phase, seen, ticks
 Init == phase = 0 /\ seen = {1} /\ ticks = 0
 Next == phase' = 1 - phase /\ ticks' = ticks + 1 /\ seen' = seen \cup (IF ticks = 20000 THEN {"a"} ELSE {})

@@ -39,6 +39,38 @@ The difference on `FastPaxos` is unexplained. It has no watched quantifier, and 
 `MCKVsnap` searches all orders of its transactions for one serial execution, so its cost is the skipped elements themselves. A wrong guess: that the test for
 a moved element was the cost. Making it only after a witness changed nothing measurable.
 
+## The other operators that end early
+
+Quantifiers were the third fix of this kind, so this one began with a list of every loop of the evaluator over values that a permutation reorders.
+The first design had watched constructs that have a register, and so had missed all that have none.
+
+| Operator | Ends at | Now |
+|---|---|---|
+| `\subseteq`, `\in SUBSET S` | The first element outside | Watched like a quantifier, unless all elements are untyped model values and the superset is a value |
+| `f \in [S -> T]` | The first item outside | Tests the other items |
+| `x' \in S` and `x' \subseteq S` under `ENABLED` or in a composition that is a condition | The first solution | Watched like a quantifier. No list had this one. |
+| A fold by `/\`, `\/` or `\cap` | It evaluates less once its accumulator has changed | Applies the operator to the base and each item, as any item may be the first |
+| A fold or recursion by `+` or `*` | It does not, but a partial result can overflow | A doubt if one exceeds 2^30, if much cancels, or if a factor is 0 |
+| `=`, and the comparisons within every set operator | The first difference | Strict mode, below |
+| A permutation that changes the type of a model value | | A doubt |
+
+`BagUnion` sums counts, which are positive in a bag, so it overflows in all orders or in none.
+
+Comparisons are everywhere: in the store, in lazy values, in the queries of trees and in the assumptions of tables. All of those are already exact about *errors*,
+and fall back to the plain comparison if one is possible. So a search runs in *strict mode*, in which the store fails if two values conflict at any position that
+some order reaches first. A strict evaluation thus has TLC's value or fails. If one fails after such a conflict, the expander repeats the call on a new machine
+in TLC's order. Another result is the doubt, and ends strict mode on that thread. A conflict in a speculation only disables a shortcut, so no doubt depends on a cache.
+
+| Option for comparisons | Result |
+|---|---|
+| Evaluate every image of a state | Exact, but it costs what the symmetry saves |
+| Infer types statically | Spurious doubts for most specifications that are not annotated |
+| A flag that a comparison sets, without failing | Speculations and classified codes would set it, so the doubt would depend on caches |
+| A fallback at each operator | More than a dozen sites, and each new lazy operator is another |
+| **Strict mode, and one fallback in the expander** | Chosen. Only values whose first difference lies in a reorderable part pay. The doubt cannot name the operator's line. |
+
+A seeded test compares the strict operators of the store with those on all images of 20,000 random values.
+
 ## A doubt must not depend on caches
 
 A filter over a set of flags tests absent elements, to read fewer flags. A `CHOOSE` with a tie only on such an element raised `symmetry`, if that evaluation

@@ -113,9 +113,15 @@ pub fn apply_config(
             formula.span,
         ),
     }));
-    let symmetry = match get_optional(&config.symmetry, Level::Constant)? {
-        Some(formula) => evaluate_symmetry(interpreter, &formula)?,
-        None => Vec::new(),
+    let (symmetry, symmetry_span) = match get_optional(&config.symmetry, Level::Constant)? {
+        Some(formula) => {
+            let span = match formula.kind {
+                ExprKind::Call(id, _) => specification.definitions[id].body.span,
+                _ => formula.span,
+            };
+            (evaluate_symmetry(interpreter, &formula)?, span)
+        }
+        None => Default::default(),
     };
     *specification = Specification {
         behavior,
@@ -127,6 +133,7 @@ pub fn apply_config(
         constraints: get_list(&config.constraints, Level::State)?,
         action_constraints: get_list(&config.action_constraints, Level::Action)?,
         symmetry,
+        symmetry_span,
         witness,
         postconditions: get_list(&config.postconditions, Level::Constant)?,
         view: get_optional(&config.view, Level::State)?,

@@ -6,9 +6,17 @@
 
 use crate::{Binder, Builtin, Definition, Expr, ExprKind, LocalId, Pattern, Specification, Value};
 
+pub struct CommutativeRecursion<'a> {
+    pub choice: &'a Expr,
+    /// The parameter from which `choice` selects.
+    pub set: &'a Expr,
+    /// The term and the recursive call.
+    pub operands: &'a [Expr],
+}
+
 impl Specification {
-    /// Lists the `CHOOSE` of each such operator or function, whose operator is `+`, `*` or `\cup`.
-    pub fn list_commutative_choices(&self) -> Vec<&Expr> {
+    /// Lists each such operator or function, whose operator is `+`, `*` or `\cup`.
+    pub fn list_commutative_recursions(&self) -> Vec<CommutativeRecursion<'_>> {
         let mut choices = Vec::new();
         for (id, definition) in self.definitions.iter().enumerate() {
             choices.extend(match_recursion(definition, &ExprKind::Call(id, Vec::new())));
@@ -59,7 +67,10 @@ fn get_arguments<'a>(node: &'a Expr, reference: &ExprKind) -> Option<&'a [Expr]>
 }
 
 /// `reference` names `definition`, without arguments.
-fn match_recursion<'a>(definition: &'a Definition, reference: &ExprKind) -> Option<&'a Expr> {
+fn match_recursion<'a>(
+    definition: &'a Definition,
+    reference: &ExprKind,
+) -> Option<CommutativeRecursion<'a>> {
     let (parameters, body) = match (&definition.body.kind, &definition.parameters[..]) {
         (ExprKind::Binder(Binder::Function, bounds, body), []) if bounds.len() == 1 => {
             let Pattern::Name(parameter) = &bounds[0].pattern else {
@@ -76,6 +87,7 @@ fn match_recursion<'a>(definition: &'a Definition, reference: &ExprKind) -> Opti
     };
     let operands = get_operands(condition, Builtin::Equal).filter(|it| is_empty_set(&it[1]))?;
     let set = *parameters.iter().find(|&&it| is_local(&operands[0], it))?;
+    let set_expression = &operands[0];
     let ExprKind::Let(definitions, combination) = &step.kind else {
         return None;
     };
@@ -109,5 +121,9 @@ fn match_recursion<'a>(definition: &'a Definition, reference: &ExprKind) -> Opti
     };
     let is_sum = matches!(&operands[..], [left, right]
         if is_term(left) && is_recursion(right) || is_recursion(left) && is_term(right));
-    (is_choice && is_sum).then_some(choice)
+    (is_choice && is_sum).then_some(CommutativeRecursion {
+        choice,
+        set: set_expression,
+        operands,
+    })
 }

@@ -36,6 +36,7 @@ mod value;
 mod view;
 
 pub use builtin::*;
+pub use commutative_recursion::CommutativeRecursion;
 pub use fleetcheck_frontend::DoubtName;
 pub use interpreter::*;
 pub use limits::{SET_SIZE_LIMIT, TREE_SIZE_LIMIT};

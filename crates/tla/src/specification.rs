@@ -46,6 +46,8 @@ pub struct Specification {
     pub action_constraints: Vec<Named<Expr>>,
     /// Generators of the symmetry group: functions from model values to model values.
     pub symmetry: Vec<Value>,
+    /// The formula of the `SYMMETRY`, if it has generators.
+    pub symmetry_span: Span,
     pub view: Option<Expr>,
     pub alias: Option<Expr>,
     /// Constant formulas that must hold after a complete search; see [`Self::bind_counts`].

@@ -305,14 +305,90 @@ fn an_error_on_an_element_that_a_quantifier_skips_is_a_doubt() {
     }
 }
 
+/// `formula` fails only where `owner = z`, through `Inverse` or `Mixed`.
+#[track_caller]
+fn assert_skipped_error_is_doubt(formula: &str, config: &str, options: &str) {
+    let create_variant = |inverse: &str, other: &str| {
+        let mixed = format!("[key \\in Nodes |-> IF key = owner THEN 1 ELSE {other}]");
+        let formula = formula.replace("Inverse", inverse).replace("Mixed", &mixed);
+        create_late_sandbox(&formula, config)
+    };
+    let sandbox = create_variant("Inverse", r#""x""#);
+    check_main(&sandbox, &format!("{options} --symmetry off"), 1);
+    let result = check_main(&sandbox, &format!("{options} --allow symmetry"), 0);
+    assert_doubt(&result, "symmetry", 4);
+    let total_result = check_main(&create_variant("Weight", "0"), options, 0);
+    assert!(total_result["doubts"].is_null(), "{formula}");
+}
+
 #[test]
-#[should_panic(expected = "the error is hidden")]
-fn known_issue_an_error_on_an_element_that_an_inclusion_skips_is_found() {
-    let formula = r"~(Nodes \subseteq {node \in Nodes \cup Nat : Inverse(node) = 0})";
-    let sandbox = create_late_sandbox(formula, "NEXT Step INVARIANT Formula");
+fn an_error_on_an_element_that_an_inclusion_skips_is_a_doubt() {
+    for formula in [
+        r"~(Nodes \subseteq {node \in Nodes \cup Nat : Inverse(node) = 0})",
+        r"members \notin SUBSET {node \in Nodes \cup Nat : Inverse(node) = 0}",
+        r"~({<<n, Mixed[n]>> : n \in members} \subseteq Nodes \X (2..3))",
+        r"Mixed \notin [Nodes -> 2..3]",
+        r"ENABLED (owner' \in Nodes /\ Inverse(owner') = 1)",
+        r"ENABLED (members' \subseteq Nodes /\ members' # {} /\ \A n \in members' : Inverse(n) = 1)",
+    ] {
+        assert_skipped_error_is_doubt(formula, "NEXT Step INVARIANT Formula", "");
+    }
+}
+
+#[test]
+fn an_error_on_an_item_that_a_comparison_skips_is_a_doubt() {
+    let (invariant, guard) = ("NEXT Step INVARIANT Formula", "NEXT Guarded");
+    for (formula, config) in [
+        (r"Mixed # [n \in Nodes |-> 2]", invariant),
+        (r"Mixed # [n \in Nodes |-> clock[2]]", guard),
+        (r"Mixed \notin {[n \in Nodes |-> 2]}", invariant),
+        (
+            r"Cardinality({<<Mixed>>, <<[n \in Nodes |-> 2]>>}) = 2",
+            guard,
+        ),
+        (
+            r"{Mixed} \cup {[n \in Nodes |-> 2]} # {}",
+            "NEXT Step CONSTRAINT Formula",
+        ),
+        (
+            r"{<<n, Mixed[n]>> : n \in members} # Nodes \X {2}",
+            invariant,
+        ),
+    ] {
+        assert_skipped_error_is_doubt(formula, config, "");
+    }
+}
+
+#[test]
+fn a_sum_that_overflows_in_another_order_is_a_doubt() {
+    let formula = r"LET F[S \in SUBSET Nodes] == IF S = {} THEN 1 ELSE LET n == CHOOSE m \in S : TRUE IN F[S \ {n}] + (IF n = owner THEN LIMIT ELSE 0 - 1) IN F[members] > 0";
+    let create_variant = |limit| {
+        create_late_sandbox(
+            &formula.replace("LIMIT", limit),
+            "NEXT Step INVARIANT Formula",
+        )
+    };
+    let sandbox = create_variant("2147483647");
     check_main(&sandbox, "--symmetry off", 1);
-    let output = sandbox.create_command("check Main.tla").output().unwrap();
-    assert!(!output.status.success(), "the error is hidden");
+    assert_doubt(&check_main(&sandbox, "--allow symmetry", 0), "symmetry", 4);
+    check_main(&create_variant("100000"), "", 0);
+}
+
+#[test]
+#[ignore = "needs the corpus in FLEETCHECK_SHARED"]
+fn an_error_on_an_element_that_a_fold_skips_is_a_doubt() {
+    let library = crate::tla_corpus::get_shared_directory("tla/tlaplus_CommunityModules");
+    let options = format!("--library {}", library.display());
+    for (step, base) in [
+        (r"r \/ Inverse(n) = 1", "FALSE"),
+        (r"r /\ Inverse(n) = 0", "TRUE"),
+        (r"r \cap {Mixed[n]}", "{2}"),
+    ] {
+        let formula = format!(
+            r"LET E == INSTANCE FiniteSetsExt IN {{E!FoldSet(LAMBDA n, r : {step}, {base}, members)}} # {{}}"
+        );
+        assert_skipped_error_is_doubt(&formula, "NEXT Step INVARIANT Formula", &options);
+    }
 }
 
 #[test]

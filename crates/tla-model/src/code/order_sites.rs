@@ -98,7 +98,7 @@ fn is_same_term(left: &Code, right: &Code) -> bool {
     }
 }
 
-fn remove_scopes(mut code: &Code) -> &Code {
+pub fn remove_scopes(mut code: &Code) -> &Code {
     while let NodeKind::Scope(_, body) | NodeKind::Deferred(_, body) = &code.kind {
         code = body;
     }

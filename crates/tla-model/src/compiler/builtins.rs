@@ -53,7 +53,15 @@ pub(super) fn compile_builtin<'a>(
             .specification
             .is_order_independent(operands[0].span)
     });
+    let recursion = (compiler.commutative_recursions.iter())
+        .find(|it| std::ptr::eq(it.operands, operands) && builtin != Builtin::Union);
+    let summed_set = recursion
+        .map(|it| it.set)
+        .filter(|_| !compiler.order_sites.is_closed);
     let mut operands = compiler.compile_list(operands, environment, context)?;
+    if let Some(set) = summed_set {
+        operands.push(compiler.compile_expression(set, environment, context)?);
+    }
     if let Some(operator) = operator {
         let register = compiler.add_register();
         if compiler.add_order_site(operator, register) {

@@ -9,8 +9,8 @@ mod usages;
 
 use crate::code::order_sites::{OrderOperator, OrderSites};
 use fleetcheck_tla::{
-    Binder, Bound, Builtin, Diagnostic, Expr, ExprKind, Pattern, Result, Span, Specification,
-    Symbol, is_builtin_source,
+    Binder, Bound, Builtin, CommutativeRecursion, Diagnostic, Expr, ExprKind, Pattern, Result,
+    Span, Specification, Symbol, is_builtin_source,
 };
 use itertools::Itertools;
 
@@ -36,8 +36,8 @@ pub struct Compiler<'a> {
     pub order_sites: OrderSites,
     /// The innermost expression being compiled that is not part of a built-in module.
     user_span: Span,
-    /// These are no order sites.
-    commutative_choices: Vec<&'a Expr>,
+    /// Their choices are no order sites.
+    commutative_recursions: Vec<CommutativeRecursion<'a>>,
     specification: &'a Specification,
     operators: OperatorTable<'a>,
     dependencies: DependencyTable,
@@ -69,7 +69,7 @@ impl<'a> Compiler<'a> {
             unsupported: Vec::new(),
             order_sites: OrderSites::default(),
             user_span: Span::default(),
-            commutative_choices: specification.list_commutative_choices(),
+            commutative_recursions: specification.list_commutative_recursions(),
             specification,
             operators: OperatorTable::default(),
             dependencies: DependencyTable::new(&specification.definitions),
@@ -255,8 +255,9 @@ impl<'a> Compiler<'a> {
             ExprKind::Binder(binder, patterns, body) => {
                 let (mut bounds, inner) = self.compile_bounds(patterns, environment, context)?;
                 let mut body = self.compile_expression(body, &inner, context)?;
-                let is_expression = |it: &&Expr| std::ptr::eq(*it, expression);
-                if *binder == Binder::Choose && !self.commutative_choices.iter().any(is_expression)
+                let is_expression = |it: &CommutativeRecursion| std::ptr::eq(it.choice, expression);
+                if *binder == Binder::Choose
+                    && !self.commutative_recursions.iter().any(is_expression)
                 {
                     self.add_order_site(OrderOperator::Choose, bounds[0].0);
                 }

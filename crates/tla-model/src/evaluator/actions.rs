@@ -7,7 +7,8 @@ use fleetcheck_tla::{Binder, Builtin, Span};
 
 use super::Evaluator;
 use super::application::{apply_keys, enter_item};
-use super::binders::{evaluate_first_bound, test_any_binding};
+use super::asymmetries::UNNAMED_SITE;
+use super::binders::{evaluate_first_bound, test_any_binding, watch_any_element};
 use super::branches::{confirm, run_action_branches, run_branch, run_branches, test_nested};
 use super::calls::{call_action, run_in_registers};
 use super::guards::{GuardMode, evaluate_guard};
@@ -315,6 +316,14 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
             if *builtin == Builtin::SubsetEq {
                 value = evaluator.reader.force_value(value)?;
                 value = evaluator.create_power_set(value)?;
+            }
+            if !rest.is_exhaustive && evaluator.is_strict() {
+                let test = |evaluator: &mut Evaluator, element| {
+                    test_nested(evaluator, |it| {
+                        run_branch(it, None, |it| assign_variable(it, variable, element, rest))
+                    })
+                };
+                return confirm(!watch_any_element(evaluator, UNNAMED_SITE, value, test)?);
             }
             return run_action_branches(
                 evaluator,

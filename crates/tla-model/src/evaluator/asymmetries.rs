@@ -11,7 +11,13 @@ use super::speculation::Optimization;
 use crate::code::order_sites::{OrderOperator, OrderSites, get_site_register};
 use crate::code::{Code, Register};
 use crate::fault::{Fallible, Fault};
+use crate::layout::ShapeKind;
 use crate::value::{Group, Store, Value};
+
+/// Stands for the sites of all operators that have no register. It is watched only in strict mode.
+pub(super) const UNNAMED_SITE: Register = Register::MAX;
+/// The bound on the magnitude of a partial sum or product that [`Evaluator::watch_arithmetic`] accepts.
+const MAX_PARTIAL_RESULT: u64 = 1 << 30;
 
 #[derive(Clone, Default)]
 pub struct Asymmetries {
@@ -57,12 +63,22 @@ impl Asymmetries {
             };
             Some((register, format_remark(specification, span, cause)))
         };
+        let cause = "permutes values on which a comparison, a membership test, an inclusion, a fold or ENABLED may fail in another order";
+        let unnamed_site = (
+            UNNAMED_SITE,
+            format_remark(specification, specification.symmetry_span, cause),
+        );
+        let sites = sites.sites.iter().filter_map(describe_site);
         Self {
             group: Arc::new(group.clone()),
-            sites: Arc::new(sites.sites.iter().filter_map(describe_site).collect()),
+            sites: Arc::new(sites.chain([unnamed_site]).collect()),
             remarks: constant.map(describe_constant).into_iter().collect(),
             asymmetric_registers: Vec::new(),
         }
+    }
+
+    pub fn add_unnamed_remark(&mut self) {
+        self.remarks.push(self.sites[&UNNAMED_SITE].clone());
     }
 
     #[inline]
@@ -89,6 +105,80 @@ impl Asymmetries {
 }
 
 impl Evaluator {
+    /// Under a symmetry, watches the operators of [`UNNAMED_SITE`] from now on. No decision tree may exist yet.
+    pub fn enable_strict_mode(&mut self) {
+        if self.asymmetries.group.is_trivial() {
+            return;
+        }
+        self.calls.forget_results();
+        let codec = &mut self.reader.inputs.codec;
+        codec.store.enable_strict_mode();
+        let store = &codec.store;
+        let changes_type = |&generator: &Value| {
+            let keys = store.get_items(store.get_domain(generator).expect("it is a function"));
+            (keys.iter().zip(store.get_items(generator)))
+                .any(|(&key, &image)| store.get_type(key) != store.get_type(image))
+        };
+        // The elements of a set that have flags are never compared with each other.
+        let has_conflict = |kind: &ShapeKind| {
+            matches!(kind, &ShapeKind::Set { universe, .. }
+                if store.check_sorted_values(store.get_items(universe)).is_err())
+        };
+        if self.asymmetries.group.generators.iter().any(changes_type)
+            || codec.layout.shapes.iter().any(|it| has_conflict(&it.kind))
+        {
+            self.asymmetries.add_unnamed_remark();
+        }
+    }
+
+    #[inline]
+    pub(super) fn is_strict(&mut self) -> bool {
+        self.get_store().strict_mode.is_enabled
+    }
+
+    /// In strict mode, runs `body` if `set` has a moved element, and records an asymmetry if it fails.
+    pub(super) fn watch_skipped_elements(
+        &mut self,
+        set: Value,
+        body: impl FnOnce(&mut Self) -> Fallible<()>,
+    ) -> Fallible<()> {
+        if self.is_strict()
+            && self.has_moved_element(set)?
+            && self.attempt_skipped_elements(body)?.is_none()
+        {
+            self.record_asymmetry(UNNAMED_SITE)?;
+        }
+        Ok(())
+    }
+
+    /// Records an asymmetry if a sum or product over `set` may overflow in another order, as one of its
+    /// steps shows, which has applied `builtin` to `operands`. `set` includes the elements of the earlier steps.
+    pub(super) fn watch_arithmetic(
+        &mut self,
+        builtin: Builtin,
+        operands: [i64; 2],
+        set: Value,
+    ) -> Fallible<()> {
+        let [left, right] = operands;
+        let (smaller, larger) = (
+            left.abs().min(right.abs()) as u64,
+            left.abs().max(right.abs()) as u64,
+        );
+        let may_overflow = match builtin {
+            // All steps together then cancel less than the bound, because the sum of `1 / count^2` is below 2.
+            Builtin::Add => {
+                let count = self.count_elements(set).max(1);
+                (left + right).unsigned_abs() > MAX_PARTIAL_RESULT
+                    || left * right < 0 && smaller > MAX_PARTIAL_RESULT / 2 / count.pow(2)
+            }
+            _ => smaller * larger > MAX_PARTIAL_RESULT || smaller == 0 && larger > 1,
+        };
+        match may_overflow {
+            true => self.watch_skipped_elements(set, |_| Err(Fault::Evaluation)),
+            false => Ok(()),
+        }
+    }
+
     /// Ends a speculation with [`Fault::Stopped`] if the asymmetry at `register` is new, because the
     /// specification may never ask for that evaluation.
     pub(super) fn record_asymmetry(&mut self, register: Register) -> Fallible<()> {

@@ -11,6 +11,8 @@ use super::branches::{
 use super::filters::filter_lazily;
 use super::speculation::Optimization;
 use super::validation::{evaluate_validated, validate_bounds};
+use crate::code::nodes::remove_caches;
+use crate::code::order_sites::remove_scopes;
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, MAX_SET_SIZE};
 use crate::lazy::sets as lazy_sets;
@@ -267,15 +269,26 @@ pub(super) fn test_any_binding(
     if !evaluator.asymmetries.is_watched(*register) {
         return test_any_element(evaluator, set, test);
     }
+    watch_any_element(evaluator, *register, set, test)
+}
+
+/// Like [`test_any_element`], for the watched site at `register`.
+#[inline]
+pub(super) fn watch_any_element(
+    evaluator: &mut Evaluator,
+    register: Register,
+    set: Value,
+    test: impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
+) -> Fallible<bool> {
     let recorder = &evaluator.reader.recorder;
     if !recorder.is_recording() || recorder.is_speculating {
         return test_nested(evaluator, |it| {
-            confirm(!watch_elements(it, *register, set, &test)?)
+            confirm(!watch_elements(it, register, set, &test)?)
         });
     }
     let find_all = |it: &mut Evaluator| test_each_element(it, set, &test);
-    let find_first = |it: &mut Evaluator| test_any_element(it, set, test);
-    evaluator.watch_quantifier(*register, &[set], &find_all, &find_first)
+    let find_first = |it: &mut Evaluator| test_any_element(it, set, &test);
+    evaluator.watch_quantifier(register, &[set], &find_all, &find_first)
 }
 
 /// Does the work of [`Evaluator::watch_quantifier`] in one pass over the lazy `set`, where no fork is recorded.
@@ -380,16 +393,72 @@ fn apply_operator(
     }
 }
 
+/// Folds the sorted elements `items` of a set by `apply`, whose outermost builtin is `operator`. Records an
+/// asymmetry if that may fail in another order.
+fn watch_fold(
+    evaluator: &mut Evaluator,
+    operator: Builtin,
+    base: Value,
+    items: &[Value],
+    apply: &dyn Fn(&mut Evaluator, Value, Value) -> Fallible<Value>,
+) -> Fallible<Value> {
+    let store = evaluator.get_store();
+    let start = store.stack.len();
+    store.stack.extend(items);
+    let (set, mut accumulator) = (store.finish_sorted_set(start), base);
+    for &item in items {
+        let result = apply(evaluator, accumulator, item)?;
+        let store = evaluator.get_store();
+        if let (Builtin::Add | Builtin::Multiply, Ok(old), Ok(new)) = (
+            operator,
+            store.get_integer(accumulator),
+            store.get_integer(result),
+        ) {
+            // The factor after a product of 0 is unknown, so any other than 0 and 1 stands for it.
+            let (old, new) = (i64::from(old), i64::from(new));
+            let operand = match operator {
+                Builtin::Add => new - old,
+                _ => new.checked_div(old).unwrap_or(2),
+            };
+            evaluator.watch_arithmetic(operator, [old, operand], set)?;
+        }
+        accumulator = result;
+    }
+    // No accumulator makes these operators evaluate more than `base` does, and any item may be the first.
+    if matches!(operator, Builtin::And | Builtin::Or | Builtin::Intersection) && accumulator != base
+    {
+        evaluator.watch_skipped_elements(set, |it| {
+            (items.iter()).try_for_each(|&item| apply(it, base, item).map(drop))
+        })?;
+    }
+    Ok(accumulator)
+}
+
 pub(super) fn evaluate_higher_order(
     evaluator: &mut Evaluator,
     builtin: Builtin,
     registers: &[Register],
-    body: &Node,
+    body: &Code,
     operands: &[Code],
 ) -> Fallible<Value> {
+    let is_set_fold = builtin == Builtin::FoldLeft
+        && matches!(
+            remove_caches(&operands[1]).kind,
+            NodeKind::Builtin(Builtin::SetToSeq, _)
+        );
     let operands = evaluator.evaluate_all(operands)?;
     let sequence = operands[operands.len() - 1];
     let items: SmallVec<[Value; 16]> = evaluator.get_store().get_sequence(sequence)?.into();
+    if is_set_fold
+        && evaluator.is_strict()
+        && let NodeKind::Builtin(operator, _) = remove_scopes(body).kind
+    {
+        let apply = |evaluator: &mut Evaluator, accumulator, item| {
+            let result = apply_operator(evaluator, registers, body, &[accumulator, item])?;
+            evaluator.reader.force_value(result)
+        };
+        return watch_fold(evaluator, operator, operands[0], &items, &apply);
+    }
     let mut apply = |arguments: &[Value]| {
         let result = apply_operator(evaluator, registers, body, arguments)?;
         evaluator.reader.force_value(result)

@@ -82,6 +82,10 @@ impl Calls {
         }
     }
 
+    pub fn forget_results(&mut self) {
+        self.results = FxHashMap::default();
+    }
+
     pub fn count_bytes(&self) -> usize {
         self.results.len() * 64
     }

@@ -3,6 +3,7 @@
 use fleetcheck_tla::{Binder, Builtin};
 
 use super::application::enter_applied_item;
+use super::asymmetries::UNNAMED_SITE;
 use super::speculation::Optimization;
 use super::validation::{is_listed, validate_set};
 use super::{Evaluator, binders, branches, calls};
@@ -134,9 +135,16 @@ fn test_items<'a>(
     if !is_domain(evaluator, domain)? {
         return Ok(false);
     }
-    for index in 0..evaluator.get_store().get_items(domain).len() {
+    let test_item = |evaluator: &mut Evaluator, index| {
         let item = evaluator.reader.get_item(function, index);
-        if !test_validated(evaluator, item, get_factor(index))? {
+        test_validated(evaluator, item, get_factor(index))
+    };
+    let length = evaluator.get_store().get_items(domain).len();
+    for index in 0..length {
+        if !test_item(evaluator, index)? {
+            evaluator.watch_skipped_elements(domain, |it| {
+                (index + 1..length).try_for_each(|index| test_item(it, index).map(drop))
+            })?;
             return Ok(false);
         }
     }
@@ -254,11 +262,23 @@ fn test_validated_subset(evaluator: &mut Evaluator, subset: Value, set: &Node) -
     let is_counterexample = |evaluator: &mut Evaluator, element| {
         Ok(!test_inclusion(evaluator, element, set, superset)?)
     };
-    Ok(!branches::test_any_element(
-        evaluator,
-        subset,
-        is_counterexample,
-    )?)
+    let has_counterexample = match evaluator.is_strict()
+        && !(superset.is_some() && has_only_untyped_elements(evaluator, subset))
+    {
+        true => binders::watch_any_element(evaluator, UNNAMED_SITE, subset, is_counterexample),
+        false => branches::test_any_element(evaluator, subset, is_counterexample),
+    };
+    Ok(!has_counterexample?)
+}
+
+/// Returns true only if the elements of the lazy `set` are comparable with every value.
+fn has_only_untyped_elements(evaluator: &mut Evaluator, set: Value) -> bool {
+    let store = &*evaluator.get_store();
+    let is_untyped = |&element: &Value| store.get_type(element).is_none();
+    !set.is_lazy()
+        && store
+            .get_elements(set)
+            .is_ok_and(|it| it.iter().all(is_untyped))
 }
 
 /// Returns the lazy value of the right operand of `\subseteq`, unless it is symbolic or has none.

@@ -7,6 +7,7 @@ use fleetcheck_model::{
     CancellationToken, Description, Expander, Expansion, FailureId, Learner, MemoryAccount, Model,
     Outcome, PropertyKind, convert_to_rank,
 };
+use smallvec::SmallVec;
 
 use super::machine::Machine;
 use crate::digest::Digest;
@@ -54,7 +55,7 @@ impl TlaModel {
             description,
             start_outcomes,
             start_states,
-            shared: Mutex::new(TlaExpander::new(&template, &digest)),
+            shared: Mutex::new(TlaExpander::new(&template, &digest, false)),
             template,
             digest,
             seeds,
@@ -143,7 +144,7 @@ impl Model for TlaModel {
     }
 
     fn create_expander(self: Arc<Self>) -> Box<dyn Expander> {
-        Box::new(TlaExpander::new(&self.template, &self.digest))
+        Box::new(TlaExpander::new(&self.template, &self.digest, true))
     }
 }
 
@@ -164,10 +165,12 @@ pub struct TlaExpander {
     stop: CancellationToken,
     /// The step counts at which the budget of `machine` begins and ends.
     budget: Option<Range<u64>>,
+    /// Whether a new machine runs in [strict mode](crate::evaluator::Evaluator::enable_strict_mode).
+    is_strict: bool,
 }
 
 impl TlaExpander {
-    fn new(template: &Arc<Machine>, digest: &Arc<Digest>) -> Self {
+    fn new(template: &Arc<Machine>, digest: &Arc<Digest>, is_strict: bool) -> Self {
         Self {
             template: template.clone(),
             digest: digest.clone(),
@@ -181,6 +184,7 @@ impl TlaExpander {
             remarks: Vec::new(),
             stop: template.runner.evaluator.stop.clone(),
             budget: None,
+            is_strict,
         }
     }
 
@@ -224,11 +228,49 @@ impl TlaExpander {
     }
 
     fn expand_batch(&mut self, states: &[u64], expansion: &mut Expansion, omits_repeats: bool) {
-        let machine = self.get_machine();
-        expansion.reset(machine.get_codec().layout.word_count);
-        machine.load_states(states);
-        machine.fire_rules(expansion, omits_repeats);
+        self.run_evaluation(0, |machine| {
+            expansion.reset(machine.get_codec().layout.word_count);
+            machine.load_states(states);
+            machine.fire_rules(expansion, omits_repeats);
+            expansion.failures.len()
+        });
         self.update_profile(states);
+    }
+
+    /// Returns the result that `evaluate` has in TLC's order. It is `success` if nothing fails. Another result
+    /// in strict mode shows an asymmetry, and ends that mode.
+    #[inline]
+    fn run_evaluation<T: PartialEq>(
+        &mut self,
+        success: T,
+        mut evaluate: impl FnMut(&mut Machine) -> T,
+    ) -> T {
+        let machine = self.get_machine();
+        let strict_result = evaluate(machine);
+        if strict_result == success || !machine.get_codec().store.strict_mode.has_failed() {
+            return strict_result;
+        }
+        self.replace_machine(false);
+        let machine = self.get_machine();
+        let result = evaluate(machine);
+        let evaluator = &mut machine.runner.evaluator;
+        match result == strict_result || evaluator.check_stop().is_err() {
+            true => self.replace_machine(true),
+            false => evaluator.asymmetries.add_unnamed_remark(),
+        }
+        result
+    }
+
+    /// The new machine gets the rest of the budget.
+    #[cold]
+    fn replace_machine(&mut self, is_strict: bool) {
+        let (work, budget) = (self.count_budget_work(), self.budget.take());
+        self.remarks = self.take_remarks();
+        (self.machine, self.is_strict) = (None, is_strict);
+        if let Some(budget) = budget {
+            self.begin_budget((budget.end - budget.start).saturating_sub(work));
+            self.budget = (self.budget.take()).map(|it| it.start.saturating_sub(work)..it.end);
+        }
     }
 
     /// Values and local codes are valid only until the next call.
@@ -249,6 +291,9 @@ impl TlaExpander {
             let mut machine = Machine::clone(&self.template);
             machine.runner.evaluator.stop = self.stop.clone();
             machine.runner.evaluator.unshare_references();
+            if self.is_strict {
+                machine.runner.evaluator.enable_strict_mode();
+            }
             machine
         })
     }
@@ -282,14 +327,22 @@ impl Expander for TlaExpander {
         expansion: &mut Expansion,
         _covers: &mut [u8],
     ) {
-        expansion.reset(state.len());
-        let machine = self.get_machine();
-        machine.load_states(state);
-        let mut first = 0;
-        while machine.fire_enabled_rule(rules, expansion) && !expansion.has_left_state(state, first)
-        {
-            first = expansion.get_transitions().len();
-        }
+        let mut tried_rules = SmallVec::<[usize; 32]>::new();
+        self.run_evaluation(0, |machine| {
+            let rules = std::mem::take(&mut tried_rules)
+                .into_iter()
+                .chain(&mut *rules);
+            let rules = &mut rules.inspect(|&rule| tried_rules.push(rule));
+            expansion.reset(state.len());
+            machine.load_states(state);
+            let mut first = 0;
+            while machine.fire_enabled_rule(rules, expansion)
+                && !expansion.has_left_state(state, first)
+            {
+                first = expansion.get_transitions().len();
+            }
+            expansion.failures.len()
+        });
     }
 
     fn has_level_variable(&self) -> bool {
@@ -360,9 +413,10 @@ impl Expander for TlaExpander {
     }
 
     fn check_state(&mut self, state: &[u64], _covers: &mut [u8]) -> Result<bool, FailureId> {
-        let machine = self.get_machine();
-        machine.load_states(state);
-        Ok(machine.check_invariants())
+        Ok(self.run_evaluation(true, |machine| {
+            machine.load_states(state);
+            machine.check_invariants()
+        }))
     }
 
     fn check_batch(&mut self, states: &[u64]) -> bool {
@@ -383,12 +437,13 @@ impl Expander for TlaExpander {
         index: usize,
         state: &[u64],
     ) -> Result<bool, FailureId> {
-        let machine = self.get_machine();
-        machine.load_states(state);
-        let result = match kind {
-            PropertyKind::Invariant => machine.test_invariant(index, state),
-            _ => machine.test_state_predicate(index)[0],
-        };
+        let result = self.run_evaluation(Ok(true), |machine| {
+            machine.load_states(state);
+            match kind {
+                PropertyKind::Invariant => machine.test_invariant(index, state),
+                _ => machine.test_state_predicate(index)[0],
+            }
+        });
         result.map_err(|fault| fault as FailureId)
     }
 
@@ -398,9 +453,10 @@ impl Expander for TlaExpander {
         expansion: &Expansion,
         labels: &mut [u64],
     ) -> Vec<(usize, FailureId)> {
-        let machine = self.get_machine();
-        machine.load_states(states);
-        machine.label_steps(expansion, labels)
+        self.run_evaluation(Vec::new(), |machine| {
+            machine.load_states(states);
+            machine.label_steps(expansion, labels)
+        })
     }
 
     fn label_step(
@@ -409,9 +465,10 @@ impl Expander for TlaExpander {
         successor: &[u64],
         labels: &mut [u64],
     ) -> Result<(), FailureId> {
-        let machine = self.get_machine();
-        machine.load_states(&[state, successor].concat());
-        labels.fill(0);
-        (machine.label_step(labels)).map_err(|fault| fault as FailureId)
+        self.run_evaluation(Ok(()), |machine| {
+            machine.load_states(&[state, successor].concat());
+            labels.fill(0);
+            (machine.label_step(labels)).map_err(|fault| fault as FailureId)
+        })
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::cells::find_cells;
 use super::sets::{self, SetPart};
 use super::{StateReader, test_value};
-use crate::fault::Fallible;
+use crate::fault::{Fallible, Fault};
 use crate::memo::Query;
 use crate::value::sets::update_set;
 use crate::value::{Kind, Value};
@@ -37,16 +37,7 @@ pub fn test_equality(reader: &mut StateReader, left: Value, right: Value) -> Fal
     if let Some(domain) = reader.find_domain(left)
         && reader.find_domain(right) == Some(domain)
     {
-        for index in 0..reader.get_store().get_items(domain).len() {
-            if !test_equality(
-                reader,
-                reader.get_item(left, index),
-                reader.get_item(right, index),
-            )? {
-                return Ok(false);
-            }
-        }
-        return Ok(true);
+        return test_items(reader, [left, right], domain);
     }
     if let Some(successor) = sets::find_set_part(reader, left).filter(|set| !set.is_updated())
         && let Some(update) = sets::find_set_part(reader, right)
@@ -68,6 +59,32 @@ pub fn test_equality(reader: &mut StateReader, left: Value, right: Value) -> Fal
             reader.get_store().test_equality(left, right)
         }),
     }
+}
+
+/// Compares two lazy `functions` on `domain`.
+fn test_items(reader: &mut StateReader, functions: [Value; 2], domain: Value) -> Fallible<bool> {
+    let test_item = |reader: &mut StateReader, index| {
+        let [left, right] = functions.map(|function| reader.get_item(function, index));
+        test_equality(reader, left, right)
+    };
+    let mut indexes = 0..reader.get_store().get_items(domain).len();
+    while let Some(index) = indexes.next() {
+        if test_item(reader, index)? {
+            continue;
+        }
+        let store = reader.get_store();
+        if store.strict_mode.is_enabled && store.is_reorderable(domain) {
+            (indexes.try_for_each(|index| test_item(reader, index).map(drop))).inspect_err(
+                |&fault| {
+                    if fault == Fault::Evaluation {
+                        reader.get_store().strict_mode.record_failure();
+                    }
+                },
+            )?;
+        }
+        return Ok(false);
+    }
+    Ok(true)
 }
 
 /// Returns `None` if the values in `slots` may be incomparable with those of the successor.

@@ -17,8 +17,7 @@ fn create_key(left: Value, right: Value) -> u64 {
 
 impl Default for PairCache {
     fn default() -> Self {
-        let key = create_key(Value::NONE, Value::NONE);
-        Self(Box::new(std::array::from_fn(|_| key.into())))
+        Self(Box::new(std::array::from_fn(|_| u64::MAX.into())))
     }
 }
 
@@ -29,16 +28,17 @@ impl Clone for PairCache {
 }
 
 impl PairCache {
-    /// Returns the result of `compute`, which is below 8, for two entries of a store.
+    /// Returns the result of `compute`, which is below 16, for two entries of a store.
     #[inline(always)]
     pub fn get_result(&self, left: Value, right: Value, compute: impl FnOnce() -> u8) -> u8 {
-        let key = create_key(left, right);
+        // The index of an entry has 29 bits.
+        let key = u64::from(left.0) << 29 | u64::from(right.0);
         let cell = self.get_cell(key);
-        match cell.load(Relaxed) ^ key << 3 {
-            result @ ..8 => result as u8,
+        match cell.load(Relaxed) ^ key << 4 {
+            result @ ..16 => result as u8,
             _ => {
                 let result = compute();
-                cell.store(key << 3 | u64::from(result), Relaxed);
+                cell.store(key << 4 | u64::from(result), Relaxed);
                 result
             }
         }

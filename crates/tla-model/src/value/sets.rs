@@ -73,10 +73,7 @@ pub fn check_sets(store: &Store, left: Value, right: Value) -> Fallible<()> {
 pub fn finish_checked_set(store: &mut Store, start: usize) -> Fallible<Value> {
     let set = store.finish_set(start);
     store.comparable_pairs.check_pair(Value::NONE, set, || {
-        let elements = store.get_items(set);
-        (elements.iter().enumerate()).try_for_each(|(index, &element)| {
-            store.check_neighbors(element, &elements[index + 1..])
-        })
+        store.check_sorted_values(store.get_items(set))
     })?;
     Ok(set)
 }

@@ -55,6 +55,23 @@ with the name of a string would refuse processes `r1, r2` beside PlusCal labels 
 the values of functions, but not their keys. It reports only the exact word, because a misspelling is weak evidence among all the strings of a variable.
 It runs only if some model value has the name of a string. The same test had `"sync"` refused beside `"async"`, so opposites are no misspellings.
 
+## Review: a rule without flow
+
+The coarser pass was the third patch, and it still missed a misspelling behind a variable, and a word behind a `LAMBDA`, a `DOMAIN` or `\o`. Every operator that can carry a value
+needs a case in such a pass, and a missing case is a silent exit code 0. So it is deleted. The rule now asks only whether the specification *names* the word (`resolve/string_literals.rs`):
+a string that occurs in no definition or assumption, or an undeclared model value, is a doubt if it nearly or exactly spells a string of the checked formulas or of another entry.
+A missing case now causes a false alarm at worst. A named string is never a misspelling, which ends the alarm for `"phase2a"` beside `"phase2b"`.
+
+| Exception | Why |
+|---|---|
+| A constant that `ProcSet` uses, beside a string that names a definition | PlusCal processes `p1, p2` beside labels `p1, p2` |
+| A model value beside a field name, without any `DOMAIN` | Selecting a field by a model value is an evaluation error anyway |
+| One entry lists both spellings; `--const` continues a numbering | The user has seen both |
+| A model value of one or two characters that differs in case | `a` beside `"A"` |
+
+The price: `Faults = {crash}` beside an unrelated `"crash"` is now a doubt, which two cases of the old test accepted. None of the 307 rows of the public corpus raises it.
+The direct analysis stays for what needs a comparison as evidence: a value of the wrong kind, and model values that differ in case. A string that `SubSeq` or `Tail` cuts out is not predicted.
+
 ## What was taken back
 
 - At first any text became a string if it replaced one. That turned `'read_committed'`, as a Windows shell passes it, from a syntax error into a string with quotation marks.

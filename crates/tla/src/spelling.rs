@@ -16,10 +16,19 @@ pub(crate) fn is_similar_name(first: &str, second: &str) -> bool {
 
 /// Whether `word` may be a misspelling of `name`, and is neither just numbered differently nor its opposite.
 pub(crate) fn is_misspelling(word: &str, name: &str) -> bool {
-    let [word_stem, name_stem] =
-        [word, name].map(|it| it.replace(|it: char| it.is_ascii_digit(), ""));
     let is_opposite = is_negation(word, name) || is_negation(name, word);
-    word_stem != name_stem && !is_opposite && is_similar_name(word, name)
+    !has_same_stem(word, name) && !is_opposite && is_similar_name(word, name)
+}
+
+/// Whether `word` is `name` apart from case, or a misspelling of it.
+pub(crate) fn is_near_miss(word: &str, name: &str) -> bool {
+    word.eq_ignore_ascii_case(name) || is_misspelling(word, name)
+}
+
+/// Whether the names are equal apart from their digits.
+pub(crate) fn has_same_stem(first: &str, second: &str) -> bool {
+    let remove_digits = |name: &str| name.replace(|it: char| it.is_ascii_digit(), "");
+    remove_digits(first) == remove_digits(second)
 }
 
 /// As `unordered` is of `ordered`, and `async` of `sync`.

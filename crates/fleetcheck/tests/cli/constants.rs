@@ -236,48 +236,100 @@ fn a_value_that_narrowly_misses_a_compared_string_is_a_doubt() {
     }
 }
 
+/// `Holds` fails if `Faults` has the string `"crash"`.
 #[test]
-fn an_unquoted_word_is_a_doubt_also_if_a_variable_holds_it() {
-    for (stored, condition, expected_exit_code) in [
-        ("f", r#"x = "crash""#, 2),
-        (r#""crash""#, r"x \in Faults", 2),
-        ("[kind |-> f]", r#"x.kind = "crash""#, 2),
-        ("[[kind |-> 0] EXCEPT !.kind = f]", r#"x.kind = "crash""#, 2),
-        (r"[i \in {1} |-> f]", r#"x[1] = "crash""#, 2),
-        ("Append(<<>>, f)", r#"Head(x) = "crash""#, 2),
-        ("{<<f, f>>}", r#"\E <<a, b>> \in x : a = "crash""#, 2),
-        (
-            r#"[kind |-> "drop", sender |-> f]"#,
-            r#"x.kind = "crash""#,
-            0,
-        ),
-        (
-            r#"[g \in Faults |-> "drop"]"#,
-            r#"\E g \in Faults : x[g] = "crash""#,
-            0,
-        ),
+fn a_word_that_misses_its_string_is_a_doubt_however_the_two_meet() {
+    for (stored, condition) in [
+        ("f", r#"x = "crash""#),
+        (r#""crash""#, r"x \in Faults"),
+        ("[kind |-> f]", r#"x.kind = "crash""#),
+        ("[[kind |-> 0] EXCEPT !.kind = f]", r#"x.kind = "crash""#),
+        (r"[i \in {1} |-> f]", r#"x[1] = "crash""#),
+        ("Append(<<>>, f)", r#"Head(x) = "crash""#),
+        ("{<<f, f>>}", r#"\E <<a, b>> \in x : a = "crash""#),
+        ("<<f>>", r#"SelectSeq(x, LAMBDA a : a = "crash") # <<>>"#),
+        (r"[g \in {f} |-> 0]", r#""crash" \in DOMAIN x"#),
+        ("[crash |-> 0]", r"\E g \in DOMAIN x : g \in Faults"),
+        ("f", r#"x = "cr" \o "ash""#),
+        ("f", "x = Other"),
     ] {
+        let other = if condition.contains("Other") {
+            "crash"
+        } else {
+            ""
+        };
         let body = format!(
-            r"CONSTANT Faults VARIABLE x INSTANCE Sequences
+            r"CONSTANTS Faults, Other VARIABLE x INSTANCE Sequences
             Init == \E f \in Faults : x = {stored} Next == UNCHANGED x Holds == ~({condition})"
         );
-        let sandbox = create_sandbox(&body, &format!("{BEHAVIOR} CONSTANT Faults = {{crash}}"));
-        let output = sandbox.run_command("check Main.tla", expected_exit_code);
-        let has_doubt = output
-            .stderr
-            .contains(r#"compared with the string "crash""#);
-        assert_eq!(has_doubt, expected_exit_code == 2, "{output:?}");
+        for (word, expected_exit_code) in [
+            (r#""crash""#, 1),
+            ("crash", 2),
+            (r#""crsah""#, 2),
+            (r#""Crash""#, 2),
+            (r#""drop""#, 0),
+            ("drop", 0),
+        ] {
+            let config = format!(r#"{BEHAVIOR} CONSTANTS Faults = {{{word}}} Other = "{other}""#);
+            let output =
+                create_sandbox(&body, &config).run_command("check Main.tla", expected_exit_code);
+            let has_doubt = output.stderr.contains(r#"the string "crash""#);
+            assert_eq!(has_doubt, expected_exit_code == 2, "{output:?}");
+        }
     }
 }
 
 #[test]
-#[should_panic(expected = "the misspelling passes")]
-fn known_issue_a_misspelled_string_is_a_doubt_also_if_a_variable_holds_it() {
-    let body =
-        r#"CONSTANT Mode VARIABLE x Init == x = Mode Next == UNCHANGED x Holds == x # "strict""#;
-    let sandbox = create_sandbox(body, &format!(r#"{BEHAVIOR} CONSTANT Mode = "stritc""#));
-    let output = sandbox.create_command("check Main.tla").output().unwrap();
-    assert!(!output.status.success(), "the misspelling passes");
+fn a_word_is_no_doubt_if_it_is_named_or_declared() {
+    let process = r#"ProcSet == A p1 == "p1""#;
+    for (definitions, entries, condition, expected_exit_code) in [
+        ("", r#"A = "phase2a""#, r#"A = "phase2b""#, 2),
+        (
+            r#"B == "phase2a""#,
+            r#"A = "phase2a""#,
+            r#"A = "phase2b""#,
+            0,
+        ),
+        (
+            r#"ASSUME A \in {"phase2a"}"#,
+            r#"A = "phase2a""#,
+            r#"x = "phase2b""#,
+            0,
+        ),
+        ("", r#"A = {"phase2a", "phase2b"}"#, r#"x = {"phase2b"}"#, 0),
+        ("", "A = node1", r#"x = "node" \o ToString(1)"#, 2),
+        (
+            "Join(a, b) == a \\o b",
+            "A = crash",
+            r#"x = Join("cr", "ash")"#,
+            2,
+        ),
+        ("", "A = crash crash = crash", r#"x = "crash""#, 0),
+        ("", "A = kind", "x = [kind |-> 1]", 0),
+        ("", "A = a", r#"x = "A""#, 0),
+        (process, "A = {p1, p2}", "x = {p1}", 0),
+        (
+            r#"ProcSet == {1} p1 == "p1""#,
+            "A = {p1, p2}",
+            "x = {p1}",
+            2,
+        ),
+        (
+            "CONSTANT B(_)",
+            r#"A = "a" B("a") = "stritc""#,
+            r#"B(x) = "strict""#,
+            2,
+        ),
+    ] {
+        let body = format!(
+            "EXTENDS Sequences, TLC CONSTANT A VARIABLE x {definitions}
+            Init == x = A Next == UNCHANGED x Holds == ~({condition})"
+        );
+        let sandbox = create_sandbox(&body, &format!("{BEHAVIOR} CONSTANTS {entries}"));
+        let output = sandbox.run_command("check Main.tla", expected_exit_code);
+        let has_doubt = output.stderr.contains("ineffective-input");
+        assert_eq!(has_doubt, expected_exit_code == 2, "{output:?}");
+    }
 }
 
 #[test]

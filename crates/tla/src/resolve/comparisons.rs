@@ -1,15 +1,11 @@
 //! Finds what the values of the configuration are compared with.
 //!
 //! The analysis follows a value through definitions, arguments, bound variables and sets, and does not tell
-//! a set from its elements. It merges all calls of an operator. A coarser pass also follows it through variables,
-//! fields, tuples and the values of functions.
+//! a set from its elements. It merges all calls of an operator.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use crate::{
-    Binder, Builtin, Definition, DefinitionId, Expr, ExprKind, LocalId, Pattern, Symbol, Value,
-    VariableId,
-};
+use crate::{Binder, Builtin, Definition, DefinitionId, Expr, ExprKind, LocalId, Pattern, Value};
 
 /// The scalars that an expression may yield.
 #[derive(Clone, Default)]
@@ -28,16 +24,12 @@ pub struct Uses {
     pub compared: Sources,
     /// It has other uses too, such as being stored or being a key.
     pub has_other_uses: bool,
-    /// The strings that it may be compared with after either is stored, if it has a model value that is spelled like a string.
-    pub stored_strings: BTreeSet<Value>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Name<'a> {
+enum Name {
     Definition(DefinitionId),
     Local(LocalId),
-    Variable(VariableId),
-    Field(&'a Symbol),
 }
 
 struct Flows<'a> {
@@ -48,34 +40,6 @@ struct Flows<'a> {
     local_parameters: HashMap<LocalId, &'a [LocalId]>,
     comparisons: Vec<[&'a Expr; 2]>,
     other_operands: Vec<&'a Expr>,
-    /// What each variable, field and name of a tuple pattern may hold.
-    stores: HashMap<Name<'a>, Vec<&'a Expr>>,
-    literals: BTreeSet<Value>,
-}
-
-fn get_field(key: &Expr) -> Option<Name<'_>> {
-    match &key.kind {
-        ExprKind::Constant(Value::String(name)) => Some(Name::Field(name)),
-        _ => None,
-    }
-}
-
-/// Returns each model value within `value` whose name is one of `strings`, with that string.
-pub fn list_unquoted_words(
-    value: &Value,
-    strings: &BTreeSet<Value>,
-) -> impl Iterator<Item = [Value; 2]> {
-    let mut scalars = BTreeSet::new();
-    collect_scalars(value, &mut scalars);
-    scalars.into_iter().filter_map(|scalar| {
-        let Value::Model(word) = &scalar else {
-            return None;
-        };
-        let string = strings
-            .iter()
-            .find(|it| matches!(it, Value::String(text) if text.as_str() == word.as_str()))?;
-        Some([scalar, string.clone()])
-    })
 }
 
 /// Adds `value`, or the scalars within it if it is a set.
@@ -99,39 +63,18 @@ pub fn analyze_uses(
         local_parameters: HashMap::new(),
         comparisons: Vec::new(),
         other_operands: Vec::new(),
-        stores: HashMap::new(),
-        literals: BTreeSet::new(),
     };
     let mut pending = Vec::from_iter(used_ids.iter().map(|&id| &definitions[id].body));
     while let Some(node) = pending.pop() {
         node.visit_children(|child| pending.push(child));
         flows.add_node(node);
-        flows.add_stores(node);
     }
     let mut uses = HashMap::<_, Uses>::new();
-    for id in flows
-        .find_sources(flows.other_operands.clone(), false)
-        .entries
-    {
+    for id in flows.find_sources(flows.other_operands.clone()).entries {
         uses.entry(id).or_default().has_other_uses = true;
     }
-    // The coarser pass takes quadratic time.
-    let has_unquoted_word = (entries.values())
-        .any(|value| list_unquoted_words(value, &flows.literals).next().is_some());
-    for operands in flows.comparisons.iter().filter(|_| has_unquoted_word) {
-        let [left, right] = operands.map(|operand| flows.find_sources(vec![operand], true));
-        for (own, other) in [(&left, &right), (&right, &left)] {
-            for &id in &own.entries {
-                let strings = other
-                    .literals
-                    .iter()
-                    .filter(|it| matches!(it, Value::String(_)));
-                (uses.entry(id).or_default().stored_strings).extend(strings.cloned());
-            }
-        }
-    }
     for operands in &flows.comparisons {
-        let [left, right] = operands.map(|operand| flows.find_sources(vec![operand], false));
+        let [left, right] = operands.map(|operand| flows.find_sources(vec![operand]));
         for (own, other) in [(&left, &right), (&right, &left)] {
             for &id in &own.entries {
                 let compared = &mut uses.entry(id).or_default().compared;
@@ -187,88 +130,7 @@ impl<'a> Flows<'a> {
         }
     }
 
-    fn add_stores(&mut self, node: &'a Expr) {
-        let definitions = self.definitions;
-        let mut store = |name, value| self.stores.entry(name).or_default().push(value);
-        match &node.kind {
-            ExprKind::Constant(value) => collect_scalars(value, &mut self.literals),
-            ExprKind::Record(fields) | ExprKind::RecordSet(fields) => {
-                (fields.iter()).for_each(|(name, value)| store(Name::Field(name), value));
-            }
-            ExprKind::Except(_, updates) => {
-                for update in updates {
-                    if let Some(field) = update.path.last().and_then(get_field) {
-                        store(field, &update.value);
-                    }
-                }
-            }
-            ExprKind::Binder(_, bounds, _) => {
-                for bound in bounds {
-                    if let Pattern::Tuple(ids) = &bound.pattern {
-                        (ids.iter()).for_each(|&id| store(Name::Local(id), &bound.set));
-                    }
-                }
-            }
-            ExprKind::Builtin(Builtin::Equal | Builtin::In, operands) => {
-                let find_target = |node: &&'a Expr| match &node.kind {
-                    ExprKind::Builtin(Builtin::Prime, operands) => Some(&operands[0]),
-                    ExprKind::Call(id, _) if !definitions[*id].is_recursive => {
-                        Some(&definitions[*id].body)
-                    }
-                    _ => None,
-                };
-                let target = std::iter::successors(Some(&operands[0]), find_target).last();
-                if let Some(&ExprKind::Variable(id)) = target.map(|it| &it.kind) {
-                    store(Name::Variable(id), &operands[1]);
-                }
-            }
-            _ => {}
-        }
-    }
-
-    /// Adds the expressions whose values `node` may hold or select to `pending`.
-    fn follow_stores(
-        &self,
-        node: &'a Expr,
-        pending: &mut Vec<&'a Expr>,
-        visited: &mut HashSet<Name<'a>>,
-    ) {
-        use Builtin::*;
-        let mut name = None;
-        match &node.kind {
-            ExprKind::Variable(id) => name = Some(Name::Variable(*id)),
-            ExprKind::Local(id, _) => name = Some(Name::Local(*id)),
-            ExprKind::Binder(Binder::Function, _, body) => pending.push(body),
-            ExprKind::Except(function, updates) => {
-                let items =
-                    (updates.iter()).filter(|it| it.path.last().and_then(get_field).is_none());
-                pending.extend(items.map(|it| &it.value).chain([&**function]));
-            }
-            ExprKind::Builtin(Apply, operands) => {
-                name = get_field(&operands[1]);
-                pending.extend(name.is_none().then_some(&operands[0]));
-            }
-            ExprKind::Builtin(FunctionSet | SingletonFunction, operands) => {
-                pending.push(&operands[1])
-            }
-            ExprKind::Builtin(Prime | Head | Tail | SubSeq | SelectSeq | SeqSet, operands) => {
-                pending.push(&operands[0])
-            }
-            ExprKind::Builtin(Tuple | Product | Append | Concat | MergeFunctions, operands) => {
-                pending.extend(operands)
-            }
-            _ => {}
-        }
-        let new_name = name.filter(|&it| visited.insert(it));
-        pending.extend(
-            new_name
-                .and_then(|it| self.stores.get(&it))
-                .into_iter()
-                .flatten(),
-        );
-    }
-
-    fn find_sources(&self, mut pending: Vec<&'a Expr>, follows_stores: bool) -> Sources {
+    fn find_sources(&self, mut pending: Vec<&'a Expr>) -> Sources {
         use Builtin::*;
         let (mut sources, mut visited) = (Sources::default(), HashSet::new());
         while let Some(node) = pending.pop() {
@@ -305,7 +167,6 @@ impl<'a> Flows<'a> {
                     Some(fields) => sources.literals.extend(fields),
                     None => sources.is_incomplete = true,
                 },
-                _ if follows_stores => self.follow_stores(node, &mut pending, &mut visited),
                 _ => sources.is_incomplete = true,
             }
         }

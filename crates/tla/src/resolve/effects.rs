@@ -10,18 +10,25 @@ use super::overrides::AppliedOverride;
 use crate::community::Recognition;
 use crate::config::{Override, Replacement};
 use crate::spelling::is_similar_name;
-use crate::{DefinitionId, ExprKind, Span, Value};
+use crate::{DefinitionId, Expr, ExprKind, Named, Span, Value};
 
 /// `used_ids` has the definitions that the formulas of the configuration call, directly or not.
 pub fn check_overrides(
     resolver: &mut Resolver,
     overrides: &[AppliedOverride],
     used_ids: &HashSet<DefinitionId>,
+    assumptions: &[Named<Expr>],
 ) {
     let winners = HashMap::<_, _>::from_iter(
         (overrides.iter()).flat_map(|it| it.targets.iter().map(|&id| (id, it.entry))),
     );
-    let checker = ValueChecker::new(resolver.specification, overrides, &winners, used_ids);
+    let checker = ValueChecker::new(
+        resolver.specification,
+        overrides,
+        &winners,
+        used_ids,
+        assumptions,
+    );
     let findings = Vec::from_iter(overrides.iter().map(|applied| match applied.id {
         None => Some(describe_unknown_name(resolver, applied.entry)),
         Some(id) => find_conflict(resolver, applied, winners[&id], used_ids).or_else(|| {

@@ -12,6 +12,7 @@ mod modules;
 mod overrides;
 mod references;
 mod scope;
+mod string_literals;
 mod subexpressions;
 
 use std::collections::{HashMap, HashSet};
@@ -124,7 +125,7 @@ pub(crate) fn resolve_modules(
         true => used_ids.clone(),
         false => list_effective_callees(definitions, checked),
     };
-    effects::check_overrides(resolver, &overrides, &checked_ids);
+    effects::check_overrides(resolver, &overrides, &checked_ids, &assumptions);
     effects::check_java_operators(resolver, java_operators, &overrides, &used_ids);
     // The order decides the ids of the copies, which must be the same in every process.
     let sorted_formulas = formulas.iter_mut().sorted_by_key(|(name, _)| *name);

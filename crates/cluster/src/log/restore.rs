@@ -58,6 +58,16 @@ pub struct UsedIds {
     pub(crate) deleted_aliases: Vec<(RunHandle, RunHandle)>,
 }
 
+impl UsedIds {
+    pub(crate) fn new(last_run_id: RunId, ambiguous_ids: RunIdSet) -> Self {
+        Self {
+            last_run_id,
+            ambiguous_ids,
+            ..Self::default()
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum RestoreAction {

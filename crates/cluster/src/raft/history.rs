@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::term::LogId;
+use crate::RunId;
 use crate::log::RunHandle;
 
 /// A log that lags by more leaders than this has no common prefix with the current one.
@@ -93,13 +94,16 @@ pub struct LegacySummary {
 }
 
 impl LegacySummary {
+    pub fn find_handle(&self, id: RunId) -> Option<RunHandle> {
+        let index = self.handles.binary_search_by_key(&id, |handle| handle.id);
+        Some(self.handles[index.ok()?])
+    }
+
     /// Whether this log has an entry that `other` lacks, committed or not.
     pub fn has_entries_beyond(&self, other: &Self) -> bool {
-        let (history, other_handles) = (&self.log.history, &other.handles);
-        let has_other_run = |own: &RunHandle| {
-            let index = other_handles.binary_search_by_key(&own.id, |handle| handle.id);
-            index.is_ok_and(|index| other_handles[index] != *own)
-        };
+        let history = &self.log.history;
+        let has_other_run =
+            |own: &RunHandle| other.find_handle(own.id).is_some_and(|it| it != *own);
         history.find_common_length(&other.log.history) < history.get_last_log_id().next_index()
             || (self.handles.iter().rev().take(COMPARED_HANDLE_COUNT)).any(has_other_run)
     }

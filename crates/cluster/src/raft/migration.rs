@@ -22,6 +22,7 @@ use super::term::Vote;
 use super::types::Payload;
 use crate::NodeId;
 use crate::config::{ClusterConfig, Role};
+use crate::log::{Command, RunHandle, UsedIds};
 
 /// The number of commands that are proposed at a time. Each holds one run.
 const PIPELINE_DEPTH: usize = 16;
@@ -98,8 +99,13 @@ async fn attempt_migration(
             }
             return Ok(());
         }
-        Some(_) if !propose_runs(replica, vote).await? => return Ok(()),
-        _ => {}
+        Some(holder) => {
+            let rival_ids = list_rival_ids(&replica.config, &summaries, holder);
+            if !propose_runs(replica, vote, rival_ids).await? {
+                return Ok(());
+            }
+        }
+        None => {}
     }
     let completion = Payload::CompleteMigration(replica.node_id);
     if replica.get_established_vote() == Some(vote)
@@ -186,9 +192,24 @@ fn select_log(config: &ClusterConfig, summaries: &Summaries, leader: NodeId) -> 
     logs().max_by_key(rank_log).map(|(node, _)| node)
 }
 
+/// Returns the ids that the other logs have assigned. One that they gave to another run than the log of `holder`
+/// is ambiguous, unless most members agree with `holder`.
+fn list_rival_ids(config: &ClusterConfig, summaries: &Summaries, holder: NodeId) -> UsedIds {
+    let logs = || summaries.values().flatten();
+    let last_ids = logs().filter_map(|log| Some(log.handles.last()?.id));
+    let is_ambiguous = |handle: &&RunHandle| {
+        let others = logs().filter_map(|log| log.find_handle(handle.id));
+        let (equal, different): (Vec<_>, Vec<_>) = others.partition(|other| other == *handle);
+        !different.is_empty() && 2 * equal.len() <= config.count_members()
+    };
+    let handles = summaries[&holder].iter().flat_map(|log| &log.handles);
+    let ambiguous_ids = handles.filter(is_ambiguous).map(|it| it.id..=it.id);
+    UsedIds::new(last_ids.max().unwrap_or(0), ambiguous_ids.collect())
+}
+
 /// Commits the runs of this member's legacy log. Returns `false` if the leadership of `vote` ends,
 /// because another leader may complete the migration, and a later proposal would undo a deletion.
-async fn propose_runs(replica: &Replica, vote: Vote) -> Result<bool> {
+async fn propose_runs(replica: &Replica, vote: Vote, rival_ids: UsedIds) -> Result<bool> {
     let legacy_log = replica.legacy_log.as_ref();
     let path = legacy_log
         .expect("this member has sent a summary")
@@ -197,7 +218,9 @@ async fn propose_runs(replica: &Replica, vote: Vote) -> Result<bool> {
     let build_id = replica.builds.get_build_id().to_owned();
     let (sender, mut receiver) = mpsc::channel(1);
     let reader = tokio::task::spawn_blocking(move || -> Result<()> {
-        for command in copy_log(&path)?.into_migration(&build_id) {
+        let (ids, time_ms) = (rival_ids.into(), None);
+        let reservation = Ok(Command::ReserveIds { ids, time_ms });
+        for command in (copy_log(&path)?.into_migration(&build_id)).chain([reservation]) {
             if sender.blocking_send(command?).is_err() {
                 break;
             }
@@ -226,7 +249,7 @@ mod tests {
 
     use super::*;
     use crate::config::{LegacyConfig, NodeConfig};
-    use crate::log::{RunHandle, Submission};
+    use crate::log::{LogState, SelectionError, Submission};
     use crate::raft::history::{History, LogSummary};
     use crate::raft::term::{LogId, Term, Vote};
 
@@ -338,6 +361,30 @@ mod tests {
             let mut logs = [&current; 6];
             logs[fork_index] = &fork;
             assert_eq!(select_holder(&logs, false), Some(expected));
+        }
+    }
+
+    #[test]
+    fn an_id_that_a_fork_disputes_is_refused_unless_most_members_agree() {
+        let [selected, fork] = [2, 5].map(|last_id| {
+            let create_handle =
+                |id| RunHandle::new(id, &Submission::new(RunSpec::new("model.m", "")));
+            create_summary(&[(1, 30)], 0).map(|summary| LegacySummary {
+                handles: (2..=last_id).map(create_handle).collect(),
+                ..summary
+            })
+        });
+        let bare_id = "2".parse().unwrap();
+        for (third_log, expected) in [
+            (None, Err(SelectionError::AmbiguousId(2))),
+            (selected.clone(), Ok(bare_id)),
+        ] {
+            let summaries = [(0, selected.clone()), (1, fork.clone()), (2, third_log)];
+            let rival_ids = list_rival_ids(&create_config(3, false), &summaries.into(), 0);
+            let mut state = LogState::default();
+            state.reserve_ids(&rival_ids, None);
+            assert_eq!(state.ids.resolve_handle(bare_id), expected);
+            assert_eq!(state.list_used_ids().last_run_id, 5);
         }
     }
 

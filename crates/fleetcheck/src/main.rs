@@ -11,6 +11,7 @@ mod files;
 mod java_operators;
 mod kept_files;
 mod model_files;
+mod mutation;
 mod output;
 mod progress;
 mod runner;

@@ -3,10 +3,12 @@
 
 mod catalog;
 mod diagnostic;
+mod difference;
 mod doubt;
 mod fields;
 mod inspection;
 mod interpreter;
+mod mutation;
 mod oracle;
 mod outline;
 mod replay;
@@ -18,10 +20,12 @@ mod value_text;
 mod violation;
 
 pub use diagnostic::*;
+pub use difference::{Comparison, ComparisonLimit, Difference, Variant};
 pub use doubt::{Doubt, DoubtName};
 pub use fields::{Selector, format_path};
 pub use inspection::StateFacts;
 pub use interpreter::*;
+pub use mutation::{Mutation, MutationKind, MutationList};
 pub use oracle::*;
 pub use outline::*;
 pub use replay::{

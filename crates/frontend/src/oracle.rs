@@ -1,13 +1,14 @@
 //! The operations on a reference interpreter, with its state type erased.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 
 use fleetcheck_model::CancellationToken;
 
 use crate::replay::{self, ReplayOptions, ReplayReport, SearchStep, Target};
 use crate::{
-    Fairness, Interpreter, Property, Schedule, StateFacts, TraceStep, ValidationError,
-    ValidationOptions, ValidationReport, Value, inspection, validate,
+    Comparison, Fairness, Interpreter, Property, Schedule, StateFacts, TraceStep, ValidationError,
+    ValidationOptions, ValidationReport, Value, Variant, difference, inspection, validate,
 };
 
 /// Implemented by every [`Interpreter`].
@@ -37,6 +38,20 @@ pub trait Oracle: Send + Sync {
         values: &[Value],
         checks_liveness: bool,
     ) -> Result<Option<StateFacts>, String>;
+
+    /// Returns the other states that the selected rules lead to from `values` or, without those, the selected start
+    /// states. Returns `None` if an evaluation fails.
+    fn list_successors(
+        &self,
+        values: Option<&[Value]>,
+        is_selected: &dyn Fn(usize) -> bool,
+    ) -> Option<BTreeSet<Vec<Value>>>;
+
+    /// Returns a trace through `states`, unless they are no behaviour.
+    fn trace_states(&self, states: &[Vec<Value>]) -> Option<Vec<TraceStep>>;
+
+    /// Finds, for each variant, a shortest behaviour that only it or only this model has.
+    fn compare_variants(&self, variants: &[Variant]) -> Vec<Comparison>;
 
     /// Decides whether `log` is a behaviour of the model. The interpreter also runs on the global
     /// pool of `rayon`, whose threads need as large a stack as the caller. `stop` is the flag with which this
@@ -83,6 +98,22 @@ impl<I: Interpreter> Oracle for I {
             .create_state(values)
             .ok_or("the interpreter has no such state")?;
         Ok(inspection::inspect_state(self, &state, checks_liveness))
+    }
+
+    fn list_successors(
+        &self,
+        values: Option<&[Value]>,
+        is_selected: &dyn Fn(usize) -> bool,
+    ) -> Option<BTreeSet<Vec<Value>>> {
+        difference::describe_successors(self, values, is_selected)
+    }
+
+    fn trace_states(&self, states: &[Vec<Value>]) -> Option<Vec<TraceStep>> {
+        difference::trace_states(self, states)
+    }
+
+    fn compare_variants(&self, variants: &[Variant]) -> Vec<Comparison> {
+        difference::compare_variants(self, variants)
     }
 
     fn validate_log(

@@ -7,7 +7,7 @@ use fleetcheck_model::ir::Program;
 use fleetcheck_model::{CancellationToken, FailureId, Model, ScalarsetLayout, Symmetry, Throttle};
 use serde::{Deserialize, Serialize};
 
-use crate::{Doubt, Oracle, Outline, Value, Violation};
+use crate::{Doubt, MutationList, Oracle, Outline, Value, Violation};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceFile {
@@ -107,6 +107,8 @@ pub trait SourceModel: Send + Sync {
     /// Maps a label, such as `rule "worker crashes"`, to the text of that declaration without
     /// comments and layout, and to what else its meaning depends on.
     fn normalize_declarations(&self) -> BTreeMap<String, [String; 2]>;
+
+    fn list_mutations(&self) -> MutationList;
 
     /// Reports the mistakes for which [`Self::lower_model`] refuses the model, and which the interpreter
     /// does not: a false assumption about the constants, or an error in the initial predicate.

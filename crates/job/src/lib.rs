@@ -8,6 +8,7 @@ mod compilation;
 mod conclusion;
 mod execution;
 mod job;
+mod mutation;
 mod records;
 mod replay;
 mod resources;
@@ -17,8 +18,9 @@ pub use conclusion::simulation::SimulationSummary;
 pub use execution::Execution;
 pub use fleetcheck_frontend::escape_controls;
 pub use fleetcheck_frontend::{
-    Binding, Candidate, Change, Doubt, DoubtName, ElementChanges, Environment, Explanation, Itf,
-    JavaOperator, PropertyKind, ReplayReport, ReplayStatus, RuleGroup, Schedule, Selector,
+    Binding, Candidate, Change, Comparison, ComparisonLimit, Difference, Doubt, DoubtName,
+    ElementChanges, Environment, Explanation, Itf, JavaOperator, Mutation, MutationKind,
+    MutationList, PropertyKind, ReplayReport, ReplayStatus, RuleGroup, Schedule, Selector,
     SourceError, SourceFile, TraceStep, ValidationError, ValidationOptions, ValidationReport,
     ValidationStatus, Value, Violation, list_states,
 };
@@ -26,6 +28,7 @@ pub use fleetcheck_model::CancellationToken;
 pub use fleetcheck_simulation::{DEFAULT_MAX_DEPTH, WalkOptions, WalkStrategy};
 pub use fleetcheck_tla::{collect_imports, find_module_path};
 pub use job::{Job, prepare, prepare_until, validate_spec, validate_until};
+pub use mutation::ComparedMutant;
 pub use records::early_violation::EarlyViolation;
 pub use records::envelope::decode_json;
 pub use records::error::*;

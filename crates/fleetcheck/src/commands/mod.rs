@@ -9,6 +9,7 @@ mod delete;
 mod diff;
 mod export;
 mod init;
+mod mutate;
 mod node;
 mod replay;
 mod report;
@@ -51,6 +52,8 @@ pub enum Command {
     Check(Box<check::CheckArguments>),
     /// Search for a violation by random walks, at bounds that no check can finish
     Simulate(Box<simulate::SimulateArguments>),
+    /// Break each rule of a model in turn, and show what no property notices
+    Mutate(Box<mutate::MutateArguments>),
     /// Run a counterexample again, on this machine
     Replay(replay::ReplayArguments),
     /// Check that the log of a real system is a behaviour of a model
@@ -99,6 +102,7 @@ pub fn run_command(command: Command) -> Result<ExitStatus> {
     match command {
         Command::Check(arguments) => check::run_check(&arguments),
         Command::Simulate(arguments) => simulate::run_simulate(&arguments),
+        Command::Mutate(arguments) => mutate::run_mutate(&arguments),
         Command::Validate(arguments) => validate::run_validate(&arguments),
         Command::Replay(arguments) => replay::run_replay(&arguments),
         Command::Suite(arguments) => suite::run_suite(&arguments),

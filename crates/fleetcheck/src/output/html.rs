@@ -19,6 +19,11 @@ pub const REPORT_ASSETS: PageAssets = PageAssets {
     script: include_str!("../../web/report.js"),
 };
 
+pub const MUTATION_ASSETS: PageAssets = PageAssets {
+    style: include_str!("../../web/mutation.css"),
+    script: "",
+};
+
 pub const LIVE_ASSETS: PageAssets = PageAssets {
     style: include_str!("../../web/live.css"),
     script: include_str!("../../web/live.js"),

@@ -26,12 +26,8 @@ pub fn execute_on_machine(
     stop: &StopCondition,
 ) -> Result<RunResult> {
     let start_time = Instant::now();
-    let target = describe_target(&submission, worker_count);
-    let directory = RunDirectory::acquire(data_directory, &submission.spec, &target)?;
-    let attempt = match worker_count {
-        None => search_with_restarts(&mut submission.spec, data_directory, &directory, stop),
-        Some(count) => search_on_local_cluster(&submission, count, &directory, stop),
-    };
+    let (directory, attempt) =
+        search_on_machine(&mut submission, data_directory, worker_count, stop)?;
     let log = &LocalLog::new(data_directory).with_cancellation_token(stop.get_token());
     let add_elapsed_time = |result| RunResult {
         elapsed_seconds: start_time.elapsed().as_secs_f64(),
@@ -51,6 +47,35 @@ pub fn execute_on_machine(
     };
     directory.remove();
     outcome
+}
+
+/// As [`execute_on_machine`], for a run that is neither saved nor resumed.
+pub fn execute_without_log(
+    mut submission: Submission,
+    data_directory: &Path,
+    worker_count: Option<usize>,
+    stop: &StopCondition,
+) -> Result<RunResult> {
+    let (directory, attempt) =
+        search_on_machine(&mut submission, data_directory, worker_count, stop)?;
+    directory.remove();
+    let (Attempt::Ended(result) | Attempt::Resumable(result)) = attempt?;
+    Ok(result)
+}
+
+fn search_on_machine(
+    submission: &mut Submission,
+    data_directory: &Path,
+    worker_count: Option<usize>,
+    stop: &StopCondition,
+) -> Result<(RunDirectory, Result<Attempt>)> {
+    let target = describe_target(submission, worker_count);
+    let directory = RunDirectory::acquire(data_directory, &submission.spec, &target)?;
+    let attempt = match worker_count {
+        None => search_with_restarts(&mut submission.spec, data_directory, &directory, stop),
+        Some(count) => search_on_local_cluster(submission, count, &directory, stop),
+    };
+    Ok((directory, attempt))
 }
 
 /// Searches in this process, and restarts as long as the search asks for that. `spec` receives the

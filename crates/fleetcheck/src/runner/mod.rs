@@ -1,5 +1,6 @@
 //! Executes runs in this process or on a cluster, and reads saved results.
 
+mod concurrent;
 mod directory;
 mod local;
 mod local_cluster;
@@ -16,13 +17,18 @@ use fleetcheck_cluster::client::{Client, DEFAULT_TIMEOUT};
 use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_engine::MemoryPool;
 use fleetcheck_job::{JobError, RunResult, RunSpec, get_default_memory_limit};
+use fleetcheck_protocol::status::WorkerState;
 
-use self::machine::execute_on_machine;
+pub use self::concurrent::{execute_concurrently, retry_submission};
+use self::machine::{execute_on_machine, execute_without_log};
 pub use self::remote::{RunFollower, connect_client};
 pub use self::saved::{RunReference, load_run};
 pub use self::stop::StopCondition;
 use crate::arguments::{LogArguments, ResourceArguments, TargetArguments};
 use crate::exit::{CommandError, mark_invalid};
+
+/// The most runs that a command has on a cluster at once. Each needs a connection.
+pub const MAX_SUBMITTED_COUNT: usize = 128;
 
 pub struct Runner {
     target: Target,
@@ -86,6 +92,38 @@ impl Runner {
                 Ok(result)
             }
         }
+    }
+
+    /// As [`Self::execute_run`], but leaves nothing of the run on this machine.
+    pub fn execute_transient_run(
+        &mut self,
+        spec: &RunSpec,
+        stop: &StopCondition,
+    ) -> Result<RunResult> {
+        match &self.target {
+            Target::Machine {
+                data_directory,
+                worker_count,
+            } if stop.get_reason().is_none() => {
+                let submission = self.resources.create_submission(spec.clone());
+                execute_without_log(submission, data_directory, *worker_count, stop)
+            }
+            _ => self.execute_run(spec, stop),
+        }
+    }
+
+    /// Returns the number of runs that the target's workers can start at once, or `None` for this process.
+    pub fn count_workers(&mut self) -> Result<Option<usize>> {
+        Ok(match &mut self.target {
+            Target::Machine { worker_count, .. } => worker_count.map(|_| 1),
+            Target::Cluster { client, .. } => {
+                let workers = client.get_status()?.live.workers.into_iter();
+                let count = workers
+                    .filter(|it| it.state != WorkerState::Disconnected)
+                    .count();
+                Some(count.min(MAX_SUBMITTED_COUNT))
+            }
+        })
     }
 }
 

@@ -43,20 +43,33 @@ impl StopCondition {
         }
         let (mut signals, signal_token) = (Signals::new([SIGINT, SIGTERM])?, token.clone());
         std::thread::spawn(move || signals.forever().for_each(|_| signal_token.cancel()));
-        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
-        if let Some(timeout) = timeout {
-            let token = token.clone();
-            std::thread::spawn(move || {
-                std::thread::sleep(timeout);
-                token.cancel();
-            });
-        }
-        Ok(Self {
+        let condition = Self {
             is_interrupted,
-            deadline,
+            deadline: None,
             slice_end: None,
             token,
-        })
+        };
+        Ok(timeout.map_or(condition.clone(), |timeout| condition.add_timeout(timeout)))
+    }
+
+    /// Returns a condition whose deadline is at most `timeout` from now.
+    pub fn add_timeout(&self, timeout: Duration) -> Self {
+        let deadline = Instant::now()
+            .checked_add(timeout)
+            .into_iter()
+            .chain(self.deadline)
+            .min();
+        let token = self.token.create_child();
+        let weak_token = token.downgrade();
+        std::thread::spawn(move || {
+            std::thread::sleep(timeout);
+            weak_token.upgrade().inspect(|token| token.cancel());
+        });
+        Self {
+            deadline,
+            token,
+            ..self.clone()
+        }
     }
 
     /// Returns a condition that also ends a search after `duration`. Compilation may take longer.

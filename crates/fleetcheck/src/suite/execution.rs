@@ -1,30 +1,20 @@
 //! Executes the cases of a suite concurrently.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Mutex, Once, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use fleetcheck_cluster::client::ClientError;
-use fleetcheck_job::{
-    EarlyViolation, MODEL_STACK_BYTES, RunResult, RunSpec, get_default_thread_count,
-};
+use fleetcheck_job::{EarlyViolation, RunResult, RunSpec, get_default_thread_count};
 
 use super::{Case, CaseReport, CaseStatus};
 use crate::arguments::{ResourceArguments, TargetArguments};
-use crate::console::print_stderr;
 use crate::exit::{ExitStatus, classify_error};
-use crate::runner::{Runner, StopCondition};
+use crate::runner::{
+    MAX_SUBMITTED_COUNT, Runner, StopCondition, execute_concurrently, retry_submission,
+};
 
-/// The most runs that a suite has on a cluster at once. Each needs a connection.
-const MAX_SUBMITTED_COUNT: usize = 128;
 /// On one machine, a run that needs longer than this continues alone, with all cores and memory.
 const TIME_SLICE: Duration = Duration::from_secs(3);
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
-/// A retry of a refused submission waits this long for each `RETRY_BYTES` of its model.
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-const RETRY_BYTES: usize = 512 << 10;
 
 pub struct Execution<'a> {
     pub cases: &'a [Case],
@@ -83,54 +73,24 @@ impl Execution<'_> {
         &self,
         concurrent_count: usize,
         thread_count: Option<usize>,
-        mut handle_report: impl FnMut(usize, CaseReport) -> Result<()>,
+        handle_report: impl FnMut(usize, CaseReport) -> Result<()>,
     ) -> Result<()> {
-        let next_index = AtomicUsize::new(0);
-        let execute_next_cases = |mut runner: Runner, sender: mpsc::Sender<_>| {
-            crate::progress::hide_thread_progress();
-            loop {
-                let index = next_index.fetch_add(1, Ordering::Relaxed);
-                let Some(case) = self.cases.get(index) else {
-                    return;
-                };
-                let (mut spec, mut stop) = (case.create_spec(), self.stop.clone());
-                if thread_count.is_some() {
-                    (spec.options.thread_count, stop) =
-                        (thread_count, stop.add_time_slice(TIME_SLICE));
-                }
-                if sender
-                    .send((index, execute_case(&mut runner, case, &spec, &stop)))
-                    .is_err()
-                {
-                    return;
-                }
+        let execute = |runner: &mut Runner, index: usize| {
+            let case = &self.cases[index];
+            let (mut spec, mut stop) = (case.create_spec(), self.stop.clone());
+            if thread_count.is_some() {
+                (spec.options.thread_count, stop) = (thread_count, stop.add_time_slice(TIME_SLICE));
             }
+            execute_case(runner, case, &spec, &stop)
         };
-        std::thread::scope(|scope| {
-            let (sender, receiver) = mpsc::channel();
-            for _ in 0..concurrent_count {
-                let (runner, sender) = (
-                    Runner::new(self.target, self.resources, self.stop)?,
-                    sender.clone(),
-                );
-                (std::thread::Builder::new().stack_size(MODEL_STACK_BYTES))
-                    .spawn_scoped(scope, || execute_next_cases(runner, sender))?;
-            }
-            drop(sender);
-            let mut open_count = self.cases.len();
-            loop {
-                match receiver.recv_timeout(PROGRESS_INTERVAL) {
-                    Ok((index, report)) => {
-                        open_count -= 1;
-                        handle_report(index, report)?;
-                    }
-                    Err(mpsc::RecvTimeoutError::Timeout) => {
-                        print_stderr(&format!("{open_count} runs are running or queued"));
-                    }
-                    Err(mpsc::RecvTimeoutError::Disconnected) => return Ok(()),
-                }
-            }
-        })
+        let runners =
+            (0..concurrent_count).map(|_| Runner::new(self.target, self.resources, self.stop));
+        execute_concurrently(
+            runners.collect::<Result<_>>()?,
+            self.cases.len(),
+            execute,
+            handle_report,
+        )
     }
 }
 
@@ -165,32 +125,6 @@ fn continue_case(
     report
 }
 
-/// Executes `spec`, and submits it again while the cluster's queue is full and `stop` does not apply.
-fn execute_with_retries(
-    runner: &mut Runner,
-    spec: &RunSpec,
-    stop: &StopCondition,
-) -> Result<RunResult> {
-    /// Serializes the delays of all threads, which bounds the rate of refused submissions.
-    static DELAY_LOCK: Mutex<()> = Mutex::new(());
-    static MESSAGE: Once = Once::new();
-    loop {
-        let error = match runner.execute_run(spec, stop) {
-            Err(error) if matches!(error.downcast_ref(), Some(ClientError::Overloaded(_))) => error,
-            outcome => return outcome,
-        };
-        MESSAGE.call_once(|| print_stderr(&format!("Waiting: {error}")));
-        let byte_count: usize = spec.list_texts().map(str::len).sum();
-        let _guard = DELAY_LOCK.lock();
-        for _ in 0..=byte_count / RETRY_BYTES {
-            if stop.get_reason().is_some() {
-                return Err(error);
-            }
-            std::thread::sleep(RETRY_INTERVAL);
-        }
-    }
-}
-
 fn execute_case(
     runner: &mut Runner,
     case: &Case,
@@ -198,7 +132,7 @@ fn execute_case(
     stop: &StopCondition,
 ) -> CaseReport {
     let start_time = Instant::now();
-    let outcome = execute_with_retries(runner, spec, stop);
+    let outcome = retry_submission(spec, stop, || runner.execute_run(spec, stop));
     let (status, message) = match &outcome {
         Ok(result) => case.expectation.compare_result(result),
         Err(error) => {

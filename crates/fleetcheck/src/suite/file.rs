@@ -1,6 +1,6 @@
 //! The TOML file that lists the cases of a suite.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -66,6 +66,8 @@ struct Entry {
     states: Option<u64>,
     depth: Option<u32>,
     estimated_states: Option<u64>,
+    properties: Option<BTreeSet<String>>,
+    dead_actions: Option<BTreeSet<String>>,
 }
 
 /// The runs of a suite that a filter selects.
@@ -212,6 +214,11 @@ impl Entry {
     fn check_keys(&self) -> Result<()> {
         self.check_method()?;
         ensure!(
+            self.verdict == Verdict::Verified
+                || self.properties.is_none() && self.dead_actions.is_none(),
+            "properties and dead_actions need verdict = \"verified\""
+        );
+        ensure!(
             self.depth.is_none() || self.search != Some(SearchOrder::Closure),
             "depth cannot be combined with search = \"closure\", which has no levels"
         );
@@ -299,6 +306,8 @@ impl Entry {
                 states: self.states,
                 depth: self.depth,
                 walks: self.walks.map(NonZeroU64::get),
+                properties: self.properties.clone(),
+                dead_actions: self.dead_actions.clone(),
             },
             point,
         })

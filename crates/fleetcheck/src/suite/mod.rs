@@ -6,6 +6,7 @@ pub mod junit;
 pub mod spool;
 pub mod sweep;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,6 +57,10 @@ pub struct Expectation {
     pub depth: Option<u32>,
     /// A simulation without a violation has ended once it has taken this many walks.
     pub walks: Option<u64>,
+    /// The invariants and liveness properties that a verified run has checked.
+    pub properties: Option<BTreeSet<String>>,
+    /// The rules that need not fire in a verified run.
+    pub dead_actions: Option<BTreeSet<String>>,
 }
 
 #[derive(Debug, serde::Serialize)]
@@ -112,6 +117,30 @@ impl Expectation {
             .filter(|violation| !(self.may_miss_covers && violation.kind == PropertyKind::Cover))
     }
 
+    fn compare_properties(&self, result: &RunResult) -> Option<String> {
+        let checked = result.properties_checked.iter().filter(|property| {
+            matches!(
+                property.kind,
+                PropertyKind::Invariant | PropertyKind::Liveness
+            ) && result
+                .properties_not_checked
+                .iter()
+                .all(|it| it.name != property.name)
+        });
+        let names = checked.map(|it| it.name.clone()).collect();
+        compare_field("properties", self.properties.as_ref(), Some(&names))
+    }
+
+    fn compare_dead_actions(&self, result: &RunResult) -> Option<String> {
+        let allowed = self.dead_actions.as_ref()?;
+        let names = result
+            .rules_never_fired
+            .iter()
+            .filter(|it| !allowed.contains(*it))
+            .collect_vec();
+        (!names.is_empty()).then(|| format!("{names:?} never fired, but dead_actions lacks them"))
+    }
+
     /// Compares `result` with the expectation, and returns the status and the message.
     pub fn compare_result(&self, result: &RunResult) -> (CaseStatus, String) {
         let headline = format_headline(result);
@@ -144,6 +173,8 @@ impl Expectation {
             compare_field("length", self.length, length),
             compare_field("states", self.states.map(u128::from), Some(result.states)),
             compare_field("depth", self.depth, result.depth),
+            self.compare_properties(result),
+            self.compare_dead_actions(result),
         ];
         // The walks of a stopped search give only an upper bound on the length of its violation.
         let expects_details = self.property.is_some()

@@ -31,6 +31,7 @@ mod local_cluster;
 mod log_recovery;
 mod migration_faults;
 mod model_library;
+mod mutation;
 mod nested_values;
 mod node_changes;
 mod outbox;

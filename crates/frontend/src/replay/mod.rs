@@ -6,7 +6,7 @@ mod explanation;
 mod goal;
 mod lasso;
 mod naming;
-mod path;
+pub(crate) mod path;
 mod region;
 mod state_checksums;
 mod substitution;

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fleetcheck_frontend::{
-    Doubt, DoubtName, Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, Oracle,
-    Outline, PrintedText, SetLayout, SourceError, SourceModel, Value, Violation,
+    Doubt, DoubtName, Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, MutationList,
+    Oracle, Outline, PrintedText, SetLayout, SourceError, SourceModel, Value, Violation,
 };
 use fleetcheck_model::{CancellationToken, FailureId, Instance, multiply_checksums};
 use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
@@ -67,6 +67,10 @@ impl SourceModel for TlaSource {
 
     fn normalize_declarations(&self) -> BTreeMap<String, [String; 2]> {
         self.checked.normalize_definitions()
+    }
+
+    fn list_mutations(&self) -> MutationList {
+        self.checked.list_mutations()
     }
 
     fn check_preconditions(&self, stop: &CancellationToken) -> Result<(), SourceError> {

@@ -1,6 +1,7 @@
 //! Murphi behind the interface that all languages share.
 
 mod instances;
+mod mutations;
 mod oracle;
 mod schema;
 
@@ -9,9 +10,10 @@ use std::sync::Arc;
 
 use fleetcheck_frontend::{
     Declaration, Doubt, DoubtName, Executable, Location, LowerRequest, Lowered, LoweredSymmetry,
-    Notation, Oracle, Outline, Parameter, SetLayout, SourceError, SourceModel, Sources,
+    MutationList, Notation, Oracle, Outline, Parameter, SetLayout, SourceError, SourceModel,
+    Sources,
 };
-use fleetcheck_model::ir::Program;
+use fleetcheck_model::ir::{Program, RECURSION_STACK_BYTES};
 use fleetcheck_model::{CancellationToken, DeadlockMode};
 
 use crate::outline::ScopeTexts;
@@ -58,6 +60,12 @@ impl SourceModel for MurphiModel {
 
     fn normalize_declarations(&self) -> BTreeMap<String, [String; 2]> {
         outline_model(&self.model)
+    }
+
+    fn list_mutations(&self) -> MutationList {
+        stacker::grow(RECURSION_STACK_BYTES, || {
+            mutations::list_mutations(&self.model, &self.outline)
+        })
     }
 
     fn create_interpreter(&self, stop: &CancellationToken) -> Box<dyn Oracle + '_> {

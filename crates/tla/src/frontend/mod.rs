@@ -1,6 +1,7 @@
 //! A specification as the language-neutral interface sees it, apart from lowering.
 
 mod causes;
+mod mutations;
 mod normalization;
 mod oracle;
 mod outline;

@@ -12,7 +12,7 @@ mod functions;
 mod guarded_calls;
 mod set_cache;
 mod sets;
-mod steps;
+pub(crate) mod steps;
 mod text;
 mod unchanged;
 mod validation;

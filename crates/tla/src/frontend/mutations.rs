@@ -1,0 +1,425 @@
+//! Lists the mutations of a specification's actions, fairness conditions and properties.
+
+use std::collections::{HashMap, HashSet};
+
+use fleetcheck_frontend::{Mutation, MutationKind, MutationList};
+use itertools::Itertools;
+
+use super::CheckedSpecification;
+use crate::config::parse_config;
+use crate::interpreter::steps::split_formula;
+use crate::limits::grow_stack;
+use crate::{
+    ActionId, Binder, Builtin, Definition, Expr, ExprKind, Level, LocalId, Span, Specification,
+    SymbolTable, is_builtin_source,
+};
+
+/// The variables that the translation of a PlusCal algorithm adds.
+const CONTROL_VARIABLES: [&str; 2] = ["pc", "stack"];
+
+/// What a subexpression is to the formula around it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Role {
+    Action,
+    /// A part of a guard that enables more steps if it is true more often.
+    Guard,
+    /// A part of a value that an action assigns.
+    Value,
+    /// A part of a property that must be true.
+    Property,
+}
+
+struct Mutator<'a> {
+    specification: &'a Specification,
+    /// The definitions that both the actions and the properties use. An edit there would change both.
+    shared_spans: HashSet<Span>,
+    locals: HashMap<LocalId, &'a Definition>,
+    visited: HashSet<(*const Definition, Role, Option<usize>)>,
+    rule: Option<usize>,
+    declaration: &'a str,
+    mutations: Vec<Mutation>,
+}
+
+impl CheckedSpecification {
+    pub fn list_mutations(&self) -> MutationList {
+        let specification = &self.specification;
+        let invariants = specification.get_declared_invariants().iter();
+        let properties = invariants.chain(&specification.unexpanded_properties);
+        let others = (specification.constraints.iter()).chain(&specification.action_constraints);
+        let formulas = properties.clone().chain(others).map(|it| &it.formula);
+        let property_spans = list_called_spans(specification, formulas.chain(&specification.view));
+        let next = specification.behavior.as_ref().map(|it| &it.next);
+        let mut mutator = Mutator {
+            specification,
+            shared_spans: &property_spans & &list_called_spans(specification, next),
+            locals: HashMap::new(),
+            visited: HashSet::new(),
+            rule: None,
+            declaration: "Next",
+            mutations: Vec::new(),
+        };
+        if let Some(next) = next {
+            mutator.visit_steps(next, None, &self.actions);
+        }
+        mutator.rule = None;
+        mutator.mutate_fairness(&property_spans);
+        for property in properties {
+            mutator.declaration = &property.name;
+            mutator.visit_expression(&property.formula, Role::Property);
+        }
+        mutator.disable_properties();
+        MutationList::new(specification.sources.clone(), mutator.mutations)
+    }
+}
+
+/// Returns the spans of the definitions that `formulas` call, directly or not.
+fn list_called_spans<'a>(
+    specification: &'a Specification,
+    formulas: impl IntoIterator<Item = &'a Expr>,
+) -> HashSet<Span> {
+    let (mut pending, mut ids) = (Vec::from_iter(formulas), HashSet::new());
+    while let Some(node) = pending.pop() {
+        if let ExprKind::Call(id, _) = node.kind
+            && ids.insert(id)
+        {
+            pending.push(&specification.definitions[id].body);
+        }
+        node.visit_children(|child| pending.push(child));
+    }
+    ids.iter()
+        .map(|&id| specification.definitions[id].span)
+        .collect()
+}
+
+/// Returns `x` if `formula` is `x' = e` or `x' \in S`.
+fn find_assigned_variable(formula: &Expr) -> Option<&Expr> {
+    match &formula.kind {
+        ExprKind::Builtin(Builtin::Equal | Builtin::In, operands)
+            if let ExprKind::Builtin(Builtin::Prime, primed) = &operands[0].kind =>
+        {
+            Some(&primed[0])
+        }
+        _ => None,
+    }
+}
+
+impl<'a> Mutator<'a> {
+    fn get_text(&self, expression: &Expr) -> &'a str {
+        self.specification.get_source_text(expression.span)
+    }
+
+    fn add_mutation(&mut self, kind: MutationKind, span: Span, replacement: impl Into<String>) {
+        if !is_builtin_source(&self.specification.sources[span.file as usize]) {
+            self.mutations.push(Mutation {
+                kind,
+                file: span.file as usize,
+                range: span.start as usize..span.end as usize,
+                replacement: replacement.into(),
+                declaration: self.declaration.to_owned(),
+                rules: self.rule.into_iter().collect(),
+            });
+        }
+    }
+
+    fn find_callee(&self, call: &Expr) -> Option<&'a Definition> {
+        match call.kind {
+            ExprKind::Call(id, _) => Some(&self.specification.definitions[id]),
+            ExprKind::Local(id, _) => self.locals.get(&id).copied(),
+            _ => None,
+        }
+    }
+
+    fn is_action(&self, formula: &Expr) -> bool {
+        formula.contains_node(&|node| match node.kind {
+            ExprKind::Builtin(Builtin::Prime | Builtin::Unchanged, _) => true,
+            _ => self
+                .find_callee(node)
+                .is_some_and(|it| it.level == Level::Action),
+        })
+    }
+
+    /// Whether `formula` begins with `pc` or `stack` in a PlusCal module, whose author has not written it.
+    fn is_control_flow(&self, formula: &Expr) -> bool {
+        let source = &self.specification.sources[formula.span.file as usize].text;
+        let first_word = self.get_text(formula).split(['[', '\'']).next();
+        first_word.is_some_and(|it| CONTROL_VARIABLES.contains(&it))
+            && source.contains("BEGIN TRANSLATION")
+    }
+
+    fn declare_locals(&mut self, expression: &'a Expr) {
+        if let ExprKind::Let(definitions, _) = &expression.kind {
+            self.locals
+                .extend(definitions.iter().map(|(id, it)| (*id, it)));
+        }
+    }
+
+    /// Visits the formula of each rule.
+    fn visit_steps(&mut self, formula: &'a Expr, action: ActionId, actions: &[ActionId]) {
+        self.declare_locals(formula);
+        match split_formula(self.specification, formula, action) {
+            Some((parts, inner)) => {
+                for part in parts {
+                    grow_stack(|| self.visit_steps(part, inner, actions));
+                }
+            }
+            None => {
+                self.rule = actions.iter().position(|it| *it == action);
+                self.declaration =
+                    action.map_or("Next", |id| &self.specification.definitions[id].name);
+                self.visit_expression(formula, Role::Action);
+            }
+        }
+    }
+
+    /// Visits the body of the definition that `call` names, unless it is shared or a library's.
+    fn visit_callee(&mut self, call: &'a Expr, role: Role) {
+        let Some(callee) = self.find_callee(call) else {
+            return;
+        };
+        let is_own =
+            callee.span.file == call.span.file && !self.shared_spans.contains(&callee.span);
+        if (is_own
+            || role == Role::Action
+            || role == Role::Property && !self.shared_spans.contains(&callee.span))
+            && self.visited.insert((callee, role, self.rule))
+        {
+            let caller = self.declaration;
+            if matches!(call.kind, ExprKind::Call(..)) {
+                self.declaration = &callee.name;
+            }
+            self.visit_expression(&callee.body, role);
+            self.declaration = caller;
+        }
+    }
+
+    fn visit_expression(&mut self, expression: &'a Expr, role: Role) {
+        self.declare_locals(expression);
+        grow_stack(|| match (&expression.kind, role) {
+            (ExprKind::Let(_, body), _) => self.visit_expression(body, role),
+            (_, Role::Action) => self.mutate_action(expression),
+            (_, Role::Guard) => self.weaken_guard(expression),
+            (_, Role::Value) => self.mutate_value(expression),
+            (_, Role::Property) => self.probe_premises(expression),
+        });
+    }
+
+    fn drop_guard(&mut self, guard: &'a Expr) {
+        if !self.is_control_flow(guard) {
+            if !matches!(guard.kind, ExprKind::Builtin(Builtin::And, _)) {
+                self.add_mutation(MutationKind::Guard, guard.span, "TRUE");
+            }
+            self.visit_expression(guard, Role::Guard);
+        }
+    }
+
+    fn mutate_condition(&mut self, condition: &'a Expr) {
+        self.add_mutation(MutationKind::Guard, condition.span, "FALSE");
+        self.drop_guard(condition);
+    }
+
+    fn mutate_action(&mut self, action: &'a Expr) {
+        if let Some(variable) = find_assigned_variable(action) {
+            if !self.is_control_flow(action) {
+                let replacement = format!("{0}' = {0}", self.get_text(variable));
+                self.add_mutation(MutationKind::Effect, action.span, replacement);
+                action.visit_children(|child| self.visit_expression(child, Role::Value));
+            }
+            return;
+        }
+        match &action.kind {
+            _ if !self.is_action(action) => self.drop_guard(action),
+            ExprKind::Builtin(Builtin::And, operands) => {
+                for operand in operands {
+                    self.drop_call(operand);
+                    self.visit_expression(operand, Role::Action);
+                }
+            }
+            ExprKind::Builtin(Builtin::Or, operands) => {
+                operands
+                    .iter()
+                    .for_each(|it| self.visit_expression(it, Role::Action));
+            }
+            ExprKind::Builtin(Builtin::If | Builtin::Implies, operands) => {
+                self.mutate_condition(&operands[0]);
+                operands[1..]
+                    .iter()
+                    .for_each(|it| self.visit_expression(it, Role::Action));
+            }
+            ExprKind::Case(arms, other) => {
+                let values = arms.iter().map(|(_, value)| value).chain(other.as_deref());
+                values.for_each(|it| self.visit_expression(it, Role::Action));
+            }
+            ExprKind::Binder(Binder::Exists | Binder::Forall, bounds, body) => {
+                bounds
+                    .iter()
+                    .for_each(|it| self.visit_expression(&it.set, Role::Value));
+                self.visit_expression(body, Role::Action);
+            }
+            ExprKind::Call(..) | ExprKind::Local(..) => self.visit_callee(action, Role::Action),
+            ExprKind::Builtin(Builtin::Unchanged, _) => {}
+            _ => self.drop_guard(action),
+        }
+    }
+
+    /// Drops the effects of one call of an operator such as `Send(m)`, which other actions call too.
+    fn drop_call(&mut self, call: &'a Expr) {
+        let (mut pending, mut kept_texts, mut has_effect) = (vec![call], Vec::new(), false);
+        let is_call = matches!(call.kind, ExprKind::Call(..));
+        while let Some(formula) = pending.pop().filter(|_| is_call) {
+            match (&formula.kind, find_assigned_variable(formula)) {
+                (_, Some(variable)) => {
+                    has_effect = true;
+                    kept_texts.push(self.get_text(variable));
+                }
+                (ExprKind::Builtin(Builtin::Unchanged, operands), _) => {
+                    kept_texts.push(self.get_text(&operands[0]))
+                }
+                (ExprKind::Call(id, _), _)
+                    if let callee = &self.specification.definitions[*id]
+                        && callee.level == Level::Action
+                        && !callee.is_recursive =>
+                {
+                    pending.push(&callee.body);
+                }
+                _ => formula.visit_children(|child| pending.push(child)),
+            }
+        }
+        if has_effect {
+            let replacement = format!(
+                "UNCHANGED <<{}>>",
+                kept_texts.iter().rev().unique().join(", ")
+            );
+            self.add_mutation(MutationKind::Effect, call.span, replacement);
+        }
+    }
+
+    fn weaken_guard(&mut self, guard: &'a Expr) {
+        match &guard.kind {
+            ExprKind::Builtin(Builtin::And, operands) => {
+                operands.iter().for_each(|it| self.drop_guard(it))
+            }
+            ExprKind::Builtin(Builtin::Or, operands) => {
+                for operand in operands {
+                    self.add_mutation(MutationKind::Guard, operand.span, "FALSE");
+                    self.visit_expression(operand, Role::Guard);
+                }
+            }
+            ExprKind::Builtin(Builtin::Less | Builtin::Greater, operands) => {
+                let (text, start) = (
+                    self.get_text(guard),
+                    operands[0].span.end.checked_sub(guard.span.start),
+                );
+                let find_operator =
+                    |start: usize| Some(start + text.get(start..)?.find(['<', '>'])?);
+                if let Some(index) = start.and_then(|it| find_operator(it as usize)) {
+                    let replacement = format!("{}={}", &text[..=index], &text[index + 1..]);
+                    self.add_mutation(MutationKind::Guard, guard.span, replacement);
+                }
+            }
+            ExprKind::Binder(Binder::Exists | Binder::Forall, _, body) => {
+                self.visit_expression(body, Role::Guard)
+            }
+            _ => self.visit_callee(guard, Role::Guard),
+        }
+    }
+
+    fn mutate_value(&mut self, value: &'a Expr) {
+        match &value.kind {
+            ExprKind::Builtin(Builtin::If, operands) => self.mutate_condition(&operands[0]),
+            ExprKind::Binder(Binder::Filter, _, predicate) => self.drop_guard(predicate),
+            ExprKind::Builtin(Builtin::Difference, operands)
+                if !matches!(operands[0].kind, ExprKind::Variable(_)) =>
+            {
+                self.add_mutation(MutationKind::Guard, operands[1].span, "{}");
+            }
+            ExprKind::Except(_, updates) if updates.len() > 1 => {
+                (updates.iter())
+                    .for_each(|it| self.add_mutation(MutationKind::Effect, it.value.span, "@"));
+            }
+            _ => self.visit_callee(value, Role::Value),
+        }
+        value.visit_children(|child| self.visit_expression(child, Role::Value));
+    }
+
+    fn probe_premises(&mut self, formula: &'a Expr) {
+        match &formula.kind {
+            ExprKind::Builtin(Builtin::Implies | Builtin::LeadsTo, operands) => {
+                let conclusion = &operands[1];
+                // The text between the operands can close the premise's parentheses, and open the conclusion's.
+                let offset = |it: u32| it.checked_sub(formula.span.start).map(|it| it as usize);
+                let split_text = |text: &'a str| {
+                    Some((
+                        text.get(..offset(conclusion.span.start)?)?,
+                        text.get(offset(conclusion.span.end)?..)?,
+                    ))
+                };
+                if let Some((before, after)) = split_text(self.get_text(formula)) {
+                    self.add_mutation(
+                        MutationKind::Premise,
+                        formula.span,
+                        format!("{before}FALSE{after}"),
+                    );
+                }
+                self.visit_expression(conclusion, Role::Property);
+            }
+            ExprKind::Builtin(Builtin::And | Builtin::Always, operands) => {
+                operands
+                    .iter()
+                    .for_each(|it| self.visit_expression(it, Role::Property));
+            }
+            ExprKind::Builtin(Builtin::ActionOrStutter, operands) => {
+                self.visit_expression(&operands[0], Role::Property)
+            }
+            ExprKind::Binder(Binder::Forall, _, body) => {
+                self.visit_expression(body, Role::Property)
+            }
+            _ => self.visit_callee(formula, Role::Property),
+        }
+    }
+
+    fn mutate_fairness(&mut self, property_spans: &HashSet<Span>) {
+        let specification = self.specification;
+        let fairness = specification.behavior.iter().flat_map(|it| &it.fairness);
+        let is_assumed = |span: Span| {
+            let mut spans = fairness.clone().map(|it| it.action.span);
+            spans.any(|it| it.file == span.file && span.start <= it.start && it.end <= span.end)
+        };
+        let definitions = (specification.definitions.iter())
+            .filter(|it| it.level == Level::Temporal && !property_spans.contains(&it.span))
+            .filter(|_| !specification.temporal_properties.is_empty());
+        for definition in definitions {
+            self.declaration = &definition.name;
+            let mut pending = vec![&definition.body];
+            while let Some(node) = pending.pop() {
+                match node.kind {
+                    ExprKind::Builtin(Builtin::WeakFairness | Builtin::StrongFairness, _)
+                        if is_assumed(node.span) =>
+                    {
+                        let weak_text = self.get_text(node).replacen("SF_", "WF_", 1);
+                        self.add_mutation(MutationKind::Fairness, node.span, "TRUE");
+                        self.add_mutation(MutationKind::Fairness, node.span, weak_text);
+                    }
+                    _ => node.visit_children(|child| pending.push(child)),
+                }
+            }
+        }
+    }
+
+    /// Removes each name of a property from the configuration, with the comma after it.
+    fn disable_properties(&mut self) {
+        let text = &self.specification.sources[1].text;
+        let config = parse_config(text, 1, &mut SymbolTable::default()).unwrap_or_default();
+        for name in config.invariants.into_iter().chain(config.properties) {
+            let rest = &text[name.span.end as usize..];
+            let rest = rest.trim_start().strip_prefix(',').unwrap_or(rest);
+            self.mutations.push(Mutation {
+                kind: MutationKind::Property,
+                file: 1,
+                range: name.span.start as usize..text.len() - rest.len(),
+                replacement: String::new(),
+                declaration: name.text,
+                rules: Default::default(),
+            });
+        }
+    }
+}

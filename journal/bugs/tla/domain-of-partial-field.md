@@ -7,4 +7,4 @@
   `TLCNoOp` and `TLCCache` selected from a tuple, which spared the values too. They now apply a function constructor.
 - **Rejected:** Sparing only the items of tuples. It needs no mark, but fails on `[a |-> P]["a"]`.
 - **Test:** The `domain of` cases in `values.txt` of `tla-conformance`, and a production of the differential generator.
-- **Remaining:** `[a |-> <<1>>, b |-> P].a` has a value here, with or without `DOMAIN`, because `b` is unused. TLC evaluates `b` and fails.
+- **Sequel:** [A function beside a selected field](function-beside-selected-field.md).

@@ -636,9 +636,49 @@ fn an_unused_value_of_a_function_under_tlceval_is_evaluated() {
 }
 
 #[test]
-#[should_panic(expected = "the error is not reported")]
-fn known_issue_a_function_beside_a_selected_field_is_evaluated() {
-    assert_unused_error_is_reported(r"[a |-> 1, b |-> [key \in {1} |-> 1 \div n]].a = 1");
+fn a_function_beside_a_selected_field_is_evaluated() {
+    for selection in [
+        "[a |-> 1, b |-> Partial].a",
+        "[a |-> 1, b |-> <<[c |-> Partial]>>].a",
+        "[a |-> [c |-> 1], b |-> Partial].a.c",
+        "[[a |-> 1, b |-> Partial] EXCEPT !.a = 1].a",
+        r"[index \in {1} |-> [a |-> 1, b |-> Partial]][1].a",
+        r#"[name \in {"a", "b"} |-> IF name = "a" THEN <<1>> ELSE 1 \div n].a[1]"#,
+    ] {
+        assert_unused_error_is_reported(&format!(
+            r"LET Partial == [key \in {{1}} |-> 1 \div n] IN {selection} = 1"
+        ));
+    }
+}
+
+#[test]
+fn the_bounds_and_updates_of_a_deferred_function_are_evaluated() {
+    for application in [
+        r"<<1, [key \in {1 \div n} |-> 1]>>[1]",
+        r"[[key \in Nat |-> 1] EXCEPT ![2] = 1 \div n][1]",
+        r"[[key \in {n, 1} |-> 1 \div key] EXCEPT ![0] = 1][1]",
+    ] {
+        assert_unused_error_is_reported(&format!("{application} = 1"));
+    }
+}
+
+#[test]
+fn a_function_that_tlc_defers_needs_no_values() {
+    for selection in [
+        r#"[a |-> 1, b |-> Partial]["a"]"#,
+        "<<[a |-> 1, b |-> Partial]>>[1].a",
+        "[a |-> <<1>>, b |-> Partial].a[1]",
+        "[a |-> 1, b |-> Recursive].a",
+        r"[a |-> 1, b |-> [key \in SUBSET {1} |-> 1 \div n]].a",
+        r"[[key \in Nat |-> 0] EXCEPT ![1] = @ + 2, ![2] = 5, ![1] = @ - 1][1]",
+    ] {
+        let body = format!(
+            "VARIABLE n\nInit == n = 0\nNext == n' = n\nPartial == [key \\in {{1}} |-> 1 \\div n]\n\
+             Recursive[key \\in 0..1] == IF key = 0 THEN 1 \\div n ELSE Recursive[0]\nTest == {selection} = 1"
+        );
+        create_sandbox(&body, "INIT Init NEXT Next INVARIANT Test")
+            .run_command("check Main.tla", 0);
+    }
 }
 
 #[test]

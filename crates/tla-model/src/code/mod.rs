@@ -121,6 +121,8 @@ pub struct Function {
     pub body: Code,
     /// The result depends on the arguments alone.
     pub is_pure: bool,
+    /// The body is the item of a recursive function definition, which TLC evaluates only on demand.
+    pub is_function_item: bool,
     /// The indexes of the parameters that are never passed by value.
     pub by_name_parameters: Vec<usize>,
     /// The indexes of the parameters that may be parts of an action if the call is one.

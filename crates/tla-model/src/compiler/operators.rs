@@ -320,6 +320,8 @@ fn compile_call<'a>(
                 }))
             },
         )?;
+        compiler.routines.functions[function].is_function_item =
+            compiler.specification.is_function_definition(operator.body);
         let (bounds, _) = compile_domain(compiler, &operator, |compiler| {
             compiler.compile_bounds(bounds, &operator.environment, context)
         })?;
@@ -490,6 +492,7 @@ fn specialize_function<'a>(
         registers: 0..0,
         body: create_constant(Value::FALSE),
         is_pure: false,
+        is_function_item: false,
         by_name_parameters: Vec::new(),
         action_parameters: Vec::new(),
     });
@@ -504,6 +507,7 @@ fn specialize_function<'a>(
         registers: marker + 1..compiler.routines.register_count,
         body,
         is_pure: facts.is_constant(),
+        is_function_item: false,
         by_name_parameters,
         action_parameters,
     };

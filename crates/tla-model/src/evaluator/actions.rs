@@ -6,7 +6,7 @@ use std::sync::Arc;
 use fleetcheck_tla::{Binder, Builtin, Span};
 
 use super::Evaluator;
-use super::application::{apply_keys, enter_item};
+use super::application::{Key, apply_keys, enter_item};
 use super::asymmetries::UNNAMED_SITE;
 use super::binders::{evaluate_first_bound, test_any_binding, watch_any_element};
 use super::branches::{confirm, run_action_branches, run_branch, run_branches, test_nested};
@@ -434,10 +434,10 @@ fn find_primed_variable(
 fn run_item(
     evaluator: &mut Evaluator,
     function: &Node,
-    keys: &[Value],
+    keys: &[Key],
     rest: &Continuation,
 ) -> Fallible<()> {
-    let visit = |evaluator: &mut Evaluator, item: &Node, keys: &[Value]| match keys {
+    let visit = |evaluator: &mut Evaluator, item: &Node, keys: &[Key]| match keys {
         [] => run_action(evaluator, item, rest),
         _ => run_item(evaluator, item, keys, rest),
     };

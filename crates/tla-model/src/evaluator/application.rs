@@ -1,19 +1,22 @@
 //! Function application. As in TLC, only the applied item of a function constructor needs a value.
 
-use fleetcheck_tla::{Binder, Builtin};
+use fleetcheck_tla::{AppliedKey, Binder, Builtin};
 use smallvec::SmallVec;
 
-use super::binders::evaluate_domain;
+use super::binders::{Bounds, evaluate_domain, find_binding};
 use super::handlers::apply_update;
-use super::validation::{evaluate_validated, validate_set};
+use super::mistakes::Mistake;
+use super::validation::{evaluate_validated, is_listed, validate_set};
 use super::{Evaluator, calls, membership};
 use crate::code::{Code, Node, NodeKind, Register};
-use crate::fault::{Fallible, Fault, grow_stack, require};
+use crate::fault::{Fallible, Fault, grow_stack};
 use crate::lazy::projection;
 use crate::value::Value;
 
+pub(super) type Key = AppliedKey<Value>;
+
 /// Receives the node that an application selects, and the keys that remain to be applied.
-type ItemVisitor<'a, T> = &'a dyn Fn(&mut Evaluator, &Node, &[Value]) -> Fallible<T>;
+type ItemVisitor<'a, T> = &'a dyn Fn(&mut Evaluator, &Node, &[Key]) -> Fallible<T>;
 
 /// Evaluates `function[key]`.
 #[inline(always)]
@@ -23,7 +26,7 @@ pub(super) fn apply_function(
     key: &Node,
 ) -> Fallible<Value> {
     if function.is_pointwise || calls::Calls::is_thunk(function, &evaluator.registers) {
-        let key = evaluator.evaluate(key)?;
+        let key = evaluate_key(evaluator, key, &[])?;
         return apply_keys(evaluator, function, &[key]);
     }
     match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(function)) {
@@ -32,11 +35,19 @@ pub(super) fn apply_function(
             read_item(evaluator, function, key)
         }
         Err(fault) if calls::may_be_unused(evaluator, fault) => {
-            let key = evaluator.evaluate(key)?;
+            let key = evaluate_key(evaluator, key, &[])?;
             apply_failed_function(evaluator, function, &[key], fault)
         }
         Err(fault) => Err(fault),
     }
+}
+
+fn evaluate_key(evaluator: &mut Evaluator, key: &Node, later_keys: &[Key]) -> Fallible<Key> {
+    Ok(Key::new(
+        evaluator.evaluate(key)?,
+        key.is_field_name,
+        later_keys,
+    ))
 }
 
 #[inline(always)]
@@ -52,7 +63,7 @@ pub(super) fn read_item(evaluator: &mut Evaluator, function: Value, key: Value) 
 pub(super) fn apply_keys(
     evaluator: &mut Evaluator,
     function: &Node,
-    keys: &[Value],
+    keys: &[Key],
 ) -> Fallible<Value> {
     if keys.is_empty() {
         return evaluator.evaluate_lazily(function);
@@ -72,9 +83,9 @@ pub(super) fn apply_keys(
         _ => evaluator.evaluate_lazily(function),
     };
     match evaluator.attempt_evaluation(evaluate_whole) {
-        Ok(whole) => {
-            (keys.iter()).try_fold(whole, |function, &key| read_item(evaluator, function, key))
-        }
+        Ok(whole) => (keys.iter()).try_fold(whole, |function, key| {
+            read_item(evaluator, function, key.value)
+        }),
         Err(fault) => apply_failed_function(evaluator, function, keys, fault),
     }
 }
@@ -84,13 +95,13 @@ pub(super) fn apply_keys(
 fn apply_failed_function(
     evaluator: &mut Evaluator,
     function: &Node,
-    keys: &[Value],
+    keys: &[Key],
     fault: Fault,
 ) -> Fallible<Value> {
     if !calls::may_be_unused(evaluator, fault) {
         return Err(fault);
     }
-    let NodeKind::Except(base, updates) = &function.kind else {
+    let NodeKind::Except(base, _) = &function.kind else {
         return apply_pointwise(evaluator, function, keys).unwrap_or(Err(fault));
     };
     // If the base has a value, the fault is one of an update.
@@ -99,21 +110,63 @@ fn apply_failed_function(
         Err(other) if !evaluator.is_recoverable(other) => return Err(other),
         Err(_) => {}
     }
-    let mut item = apply_keys(evaluator, base, &keys[..1])?;
+    let item = read_updated_items(evaluator, function, &keys[..1])?[0].ok_or(Fault::Evaluation)?;
+    (keys[1..].iter()).try_fold(item, |function, key| {
+        read_item(evaluator, function, key.value)
+    })
+}
+
+/// Returns the items of `function` at `keys`, or `None` for a key outside its domain. As in TLC, every update of
+/// an `EXCEPT` is evaluated, and so is the item that it replaces.
+fn read_updated_items(
+    evaluator: &mut Evaluator,
+    function: &Node,
+    keys: &[Key],
+) -> Fallible<Vec<Option<Value>>> {
+    let read_items = |evaluator: &mut Evaluator, function: &Node, keys: &[Key]| {
+        grow_stack(|| read_updated_items(evaluator, function, keys))
+    };
+    let NodeKind::Except(base, updates) = &function.kind else {
+        if let Some(inner) = evaluator.find_inner_node(function)? {
+            return read_items(evaluator, inner, keys);
+        }
+        let read_item = |evaluator: &mut Evaluator, key: Key| match &function.kind {
+            NodeKind::Binder(Binder::Function, bounds, _)
+                if split_key(evaluator, bounds, key.value)?.is_none() =>
+            {
+                Ok(None)
+            }
+            _ => apply_keys(evaluator, function, &[key]).map(Some),
+        };
+        return calls::enter_reference(evaluator, function, |it, body| read_items(it, body, keys))
+            .unwrap_or_else(|| keys.iter().map(|&key| read_item(evaluator, key)).collect());
+    };
+    let mut all_keys = keys.to_vec();
     for update in updates {
-        let key = evaluator.evaluate(&update.path[0])?;
-        if evaluator.get_store().test_equality(key, keys[0])? {
-            item = apply_update(evaluator, item, update, 1)?;
+        all_keys.push(Key::new(evaluator.evaluate(&update.path[0])?, false, &[]));
+    }
+    let mut items = read_items(evaluator, base, &all_keys)?;
+    for (update, index) in updates.iter().zip(keys.len()..) {
+        let Some(old_item) = items[index] else {
+            evaluator.record_mistake(Mistake::MissingKey(update.span))?;
+            continue;
+        };
+        let new_item = apply_update(evaluator, old_item, update, 1)?;
+        for (key, item) in all_keys.iter().zip(&mut items) {
+            if (evaluator.get_store()).test_equality(key.value, all_keys[index].value)? {
+                *item = Some(new_item);
+            }
         }
     }
-    (keys[1..].iter()).try_fold(item, |function, &key| read_item(evaluator, function, key))
+    items.truncate(keys.len());
+    Ok(items)
 }
 
 #[inline(never)]
 fn apply_pointwise(
     evaluator: &mut Evaluator,
     function: &Node,
-    keys: &[Value],
+    keys: &[Key],
 ) -> Option<Fallible<Value>> {
     calls::enter_reference(evaluator, function, |it, body| apply_keys(it, body, keys))
         .or_else(|| enter_item(evaluator, function, keys, &apply_keys))
@@ -123,11 +176,11 @@ fn apply_pointwise(
 /// constructor. Fails with `fault` unless constructors lead to that node.
 pub(super) fn enter_applied_item<T>(
     evaluator: &mut Evaluator,
-    (function, keys): (&Node, &[Value]),
+    (function, keys): (&Node, &[Key]),
     fault: Fault,
     visit: &dyn Fn(&mut Evaluator, &Node, &Node) -> Fallible<T>,
 ) -> Fallible<T> {
-    let descend = |evaluator: &mut Evaluator, item: &Node, keys: &[Value]| match keys {
+    let descend = |evaluator: &mut Evaluator, item: &Node, keys: &[Key]| match keys {
         [] => visit(evaluator, item, function),
         _ => enter_applied_item(evaluator, (item, keys), fault, visit),
     };
@@ -166,7 +219,7 @@ fn evaluate_partial_keys(
             evaluate_domain(evaluator, bounds)
         }
         NodeKind::Record(domain, _) if is_selected => {
-            check_item(evaluator, function).map(|()| *domain)
+            check_item(evaluator, function, false).map(|()| *domain)
         }
         NodeKind::Builtin(Builtin::Apply, operands) => {
             if operands[1].is_field_name {
@@ -193,77 +246,128 @@ fn evaluate_partial_keys(
 pub(super) fn enter_item<T>(
     evaluator: &mut Evaluator,
     function: &Node,
-    keys: &[Value],
+    keys: &[Key],
     visit: ItemVisitor<T>,
 ) -> Option<Fallible<T>> {
     Some(match (&function.kind, keys) {
         (NodeKind::Builtin(Builtin::Apply, operands), _) => {
-            evaluator.evaluate(&operands[1]).and_then(|key| {
-                let mut all_keys = SmallVec::<[Value; 4]>::from_slice(keys);
+            evaluate_key(evaluator, &operands[1], keys).and_then(|key| {
+                let mut all_keys = SmallVec::<[Key; 4]>::from_slice(keys);
                 all_keys.insert(0, key);
                 visit(evaluator, &operands[0], &all_keys)
             })
         }
         (NodeKind::Binder(Binder::Function, bounds, body), [key, other_keys @ ..]) => {
-            split_key(evaluator, bounds, *key).and_then(|values| {
+            if key.is_field
+                && let Err(fault) = check_values(evaluator, bounds, body, key.is_eager)
+            {
+                return Some(Err(fault));
+            }
+            split_key(evaluator, bounds, key.value).and_then(|values| {
+                let values = values.ok_or(Fault::Evaluation)?;
                 bind_values(evaluator, bounds, &values, &|it| {
                     visit(it, body, other_keys)
                 })
             })
         }
-        (NodeKind::Record(domain, items), [key, other_keys @ ..]) => {
-            let index = evaluator.get_store().find_element(*domain, *key)?;
+        (NodeKind::Record(domain, items), [key, ..]) => {
+            let index = evaluator.get_store().find_element(*domain, key.value)?;
             let mut others = items
                 .iter()
                 .enumerate()
                 .filter(|(other, _)| *other != index);
-            (others.try_for_each(|(_, item)| check_item(evaluator, item)))
-                .and_then(|()| visit(evaluator, &items[index], other_keys))
+            let item_keys = SmallVec::<[Key; 4]>::from_iter(Key::list_item_keys(keys));
+            (others.try_for_each(|(_, item)| check_item(evaluator, item, key.is_eager)))
+                .and_then(|()| visit(evaluator, &items[index], &item_keys))
         }
         _ => (evaluator.find_inner_node(function).transpose()?)
             .and_then(|inner| grow_stack(|| visit(evaluator, inner, keys))),
     })
 }
 
-/// Evaluates an item of a record or tuple, except for its function constructors and infinite sets.
-fn check_item(evaluator: &mut Evaluator, item: &Node) -> Fallible<()> {
+/// Evaluates an unused item of a record or tuple, except for its infinite sets and the values of the function
+/// constructors that TLC defers.
+fn check_item(evaluator: &mut Evaluator, item: &Node, is_eager: bool) -> Fallible<()> {
     match &item.kind {
-        NodeKind::Binder(Binder::Function, ..) => Ok(()),
-        NodeKind::Record(_, items) => items.iter().try_for_each(|it| check_item(evaluator, it)),
+        NodeKind::Binder(Binder::Function, bounds, body) => {
+            check_function(evaluator, bounds, body, is_eager)
+        }
+        NodeKind::Record(_, items) => {
+            (items.iter()).try_for_each(|it| check_item(evaluator, it, is_eager))
+        }
         _ => match evaluator.attempt_evaluation(|it| evaluate_validated(it, item)) {
             Err(Fault::InfiniteSet | Fault::SetSize)
                 if item.is_symbolic && !evaluator.is_aborted =>
             {
                 validate_set(evaluator, item)
             }
-            Err(fault) if evaluator.is_recoverable(fault) => match evaluator
-                .find_inner_node(item)?
-            {
-                Some(inner) => check_item(evaluator, inner),
-                None => calls::enter_reference(evaluator, item, check_item).unwrap_or(Err(fault)),
-            },
+            Err(fault) if evaluator.is_recoverable(fault) => {
+                match evaluator.find_inner_node(item)? {
+                    Some(inner) => check_item(evaluator, inner, is_eager),
+                    None => calls::enter_reference(evaluator, item, |it, body| {
+                        check_item(it, body, is_eager)
+                    })
+                    .unwrap_or(Err(fault)),
+                }
+            }
             result => result.map(drop),
         },
     }
 }
 
-/// Returns the value of each of `bounds` at `key`. Fails if `key` is not in their domain.
+/// With `is_eager`, TLC defers only a recursive function definition, and a function on a set that is not listed.
+fn check_function(
+    evaluator: &mut Evaluator,
+    bounds: &Bounds,
+    body: &Node,
+    is_eager: bool,
+) -> Fallible<()> {
+    let functions = &evaluator.routines.functions;
+    let mut needs_values = is_eager
+        && !matches!(body.kind, NodeKind::Call(index, _) if functions[index].is_function_item);
+    for (_, set) in bounds {
+        match set.is_symbolic {
+            true => validate_set(evaluator, set)?,
+            false => check_item(evaluator, set, false)?,
+        }
+        needs_values = needs_values && is_listed(evaluator, set)?;
+    }
+    if needs_values {
+        check_values(evaluator, bounds, body, true)?;
+    }
+    Ok(())
+}
+
+/// Runs [`check_item`] on each value of a function constructor.
+fn check_values(
+    evaluator: &mut Evaluator,
+    bounds: &Bounds,
+    body: &Node,
+    is_eager: bool,
+) -> Fallible<()> {
+    let check = &mut |it: &mut Evaluator| check_item(it, body, is_eager).map(|()| false);
+    find_binding(evaluator, bounds, check).map(drop)
+}
+
+/// Returns the value of each of `bounds` at `key`. Returns `None` if `key` is not in their domain.
 fn split_key(
     evaluator: &mut Evaluator,
     bounds: &[(Register, Code)],
     key: Value,
-) -> Fallible<SmallVec<[Value; 4]>> {
+) -> Fallible<Option<SmallVec<[Value; 4]>>> {
     let values: SmallVec<_> = match bounds.len() {
         1 => SmallVec::from_slice(&[key]),
-        _ => evaluator.get_store().get_sequence(key)?.into(),
+        _ => (evaluator.get_store().get_sequence(key)).map_or_else(|_| SmallVec::new(), Into::into),
     };
-    require(values.len() == bounds.len())?;
+    if values.len() != bounds.len() {
+        return Ok(None);
+    }
     for ((_, set), &value) in bounds.iter().zip(&values) {
         if !membership::test_membership(evaluator, value, set)? {
-            return Err(Fault::Evaluation);
+            return Ok(None);
         }
     }
-    Ok(values)
+    Ok(Some(values))
 }
 
 fn bind_values<T>(

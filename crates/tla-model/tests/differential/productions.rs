@@ -183,6 +183,8 @@ pub fn list_failing_productions(kind: Type) -> &'static [&'static str] {
             "Diagonal[2][$I]",
             "Shift(2, count)[$I]",
             "Cardinality(DOMAIN Row[$I])",
+            "[item |-> $I, other |-> [%P \\in $T |-> 2 \\div $I]].item",
+            "<<$I, [%I \\in {2 \\div $I} |-> 0]>>[1]",
         ],
         Process => &["Typed"],
         Message => &["[round |-> $H, sender |-> $P]", "[$M EXCEPT !.missing = 1]"],

@@ -14,7 +14,7 @@ use super::expressions::{
     evaluate, evaluate_bool, evaluate_set, is_unchanged, select_arm, select_branch, test_all,
     test_any,
 };
-use super::functions::{apply_lazily, enter_item};
+use super::functions::{Key, apply_lazily, enter_item};
 use super::unchanged::solve_unchanged;
 use crate::{
     Binder, Bound, Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Level, Result, State, Value,
@@ -209,7 +209,7 @@ fn solve_builtin(
 /// Solves the item of `function` at `keys`, if a constructor defines it: `Step[1]` may be an action.
 fn solve_item(
     function: &Expr,
-    keys: &[Value],
+    keys: &[Key],
     environment: Environment,
     proceed: Continuation,
 ) -> Option<Result<bool>> {

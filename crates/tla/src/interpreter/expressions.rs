@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 
+use super::AppliedKey;
 use super::binders::evaluate_binder;
 use super::enabled::{is_enabled, is_step_possible};
 use super::environment::{Frame, Operator, Referent, find_local};
@@ -251,7 +252,9 @@ fn evaluate_builtin(
         }
         (Builtin::IsFiniteSet, [set]) => is_finite_set(set, environment)?,
         (Builtin::Apply, [function, key]) => {
-            return apply_lazily(function, &[get_value(key)?], environment);
+            let is_field = expression.split_field_selection().is_some();
+            let key = AppliedKey::new(get_value(key)?, is_field, &[]);
+            return apply_lazily(function, &[key], environment);
         }
         (Builtin::SelectSeq, [sequence, predicate]) => {
             let mut selected = Vec::new();

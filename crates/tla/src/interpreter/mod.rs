@@ -2,6 +2,7 @@
 //! lowering.
 
 mod actions;
+mod applied_key;
 mod binders;
 mod causes;
 mod enabled;
@@ -17,6 +18,7 @@ mod text;
 mod unchanged;
 mod validation;
 
+pub use applied_key::AppliedKey;
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
 use fleetcheck_model::CancellationToken;

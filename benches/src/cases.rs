@@ -18,6 +18,8 @@ pub struct Case {
     pub name: String,
     /// Murphi source with the constants applied and without liveness and cover properties.
     pub model_text: String,
+    /// A TLA+ case has this in place of `model_text`. Only fleetcheck runs it, with its own configuration.
+    pub tla_module: Option<PathBuf>,
     /// `NAME=VALUE` overrides.
     pub constants: Vec<String>,
     pub promela_twin: Option<PathBuf>,
@@ -64,10 +66,15 @@ fn load_case(row: &Row, corpus: Option<&Path>) -> Result<Case> {
         .filter(|&constant| constant != "-")
         .map(String::from)
         .collect();
-    let source = model_text::override_constants(&source, &constants)?;
+    let is_tla = path.extension().is_some_and(|extension| extension == "tla");
+    let source = match is_tla {
+        true => String::new(),
+        false => model_text::override_constants(&source, &constants)?,
+    };
     Ok(Case {
         name: row.name.clone(),
         model_text: model_text::remove_reachability_properties(&source),
+        tla_module: is_tla.then_some(path),
         constants,
         promela_twin: row
             .model
@@ -108,7 +115,7 @@ mod tests {
                 .is_some_and(|model| model.starts_with(CORPUS_PREFIX))
             {
                 assert!(result.err().unwrap().to_string().contains("--corpus"));
-            } else {
+            } else if result.as_ref().unwrap().tla_module.is_none() {
                 let text = result.unwrap().model_text;
                 assert!(text.contains("invariant \""), "{}", row.name);
                 assert!(!text.contains("liveness \"") && !text.contains("cover \""));

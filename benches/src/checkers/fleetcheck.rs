@@ -9,6 +9,7 @@ use serde::Deserialize;
 use tempfile::TempDir;
 
 use super::{Checker, MODEL_FILE, Workload};
+use crate::cases::Case;
 use crate::get_workspace_directory;
 use crate::process::{Usage, run_command};
 
@@ -58,6 +59,10 @@ impl Checker for Fleetcheck {
         self.name.clone()
     }
 
+    fn supports_case(&self, _case: &Case) -> bool {
+        true
+    }
+
     fn compile_model(&self, _workload: &Workload) -> Result<Option<Duration>> {
         Ok(None)
     }
@@ -65,8 +70,14 @@ impl Checker for Fleetcheck {
     fn run_check(&self, workload: &Workload) -> Result<Usage> {
         let data_directory = TempDir::new()?;
         let mut command = workload.create_command(&self.binary);
-        command.args(["check", MODEL_FILE, "--json", "--skip-liveness"]);
-        command.args(["--symmetry", "off", "--deadlock", "off"]);
+        command.args(["check", "--json", "--skip-liveness", "--deadlock", "off"]);
+        if let Some(module) = &workload.case.tla_module {
+            let constants = workload.case.constants.iter();
+            command.arg(module);
+            command.args(constants.flat_map(|constant| ["--const", constant]));
+        } else {
+            command.args([MODEL_FILE, "--symmetry", "off"]);
+        }
         command
             .arg("--threads")
             .arg(workload.thread_count.to_string());

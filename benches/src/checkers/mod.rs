@@ -25,8 +25,8 @@ const VERIFIER_FILE: &str = "verifier";
 pub trait Checker {
     fn get_name(&self) -> String;
 
-    fn supports_case(&self, _case: &Case) -> bool {
-        true
+    fn supports_case(&self, case: &Case) -> bool {
+        case.tla_module.is_none()
     }
 
     /// Builds the verifier and returns the time taken, or `None` if each run compiles the model.

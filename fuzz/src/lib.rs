@@ -2,12 +2,14 @@
 
 mod engine;
 mod language;
+mod pluscal;
 mod tla;
 
 use fleetcheck_cluster::fuzzing::{generate_frames, read_frames};
 
 pub use engine::{BATCH, CHECKPOINT, REPORT, TUNING};
 pub use language::{FRONT_END, SCHEDULE, SEARCH};
+pub use pluscal::PLUSCAL;
 pub use tla::TLA;
 
 pub struct Target {
@@ -18,8 +20,8 @@ pub struct Target {
     pub check_input: fn(&[u8]) -> String,
 }
 
-pub const TARGETS: [Target; 9] = [
-    BATCH, CHECKPOINT, FRAMES, FRONT_END, REPORT, SCHEDULE, SEARCH, TLA, TUNING,
+pub const TARGETS: [Target; 10] = [
+    BATCH, CHECKPOINT, FRAMES, FRONT_END, PLUSCAL, REPORT, SCHEDULE, SEARCH, TLA, TUNING,
 ];
 
 pub const FRAMES: Target = Target {

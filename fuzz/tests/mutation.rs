@@ -1,7 +1,7 @@
 //! Runs each target on seeded mutations of its valid inputs, without coverage feedback.
 
 use fleetcheck_fuzz::{
-    BATCH, CHECKPOINT, FRAMES, FRONT_END, REPORT, SCHEDULE, SEARCH, TLA, TUNING, Target,
+    BATCH, CHECKPOINT, FRAMES, FRONT_END, PLUSCAL, REPORT, SCHEDULE, SEARCH, TLA, TUNING, Target,
 };
 use fleetcheck_testkit::mutation::{mutate_bytes, mutate_model, mutate_text};
 use fleetcheck_testkit::seeds::{Statistics, check_seeds};
@@ -70,6 +70,11 @@ fn a_mutated_schedule_is_refused_or_has_an_outcome() {
 #[test]
 fn a_mutated_tla_specification_is_loaded_or_has_a_located_error() {
     check_mutants(&TLA, mutate_text, 20, 100).assert_cases_occur(&["Accepted", "Refused"]);
+}
+
+#[test]
+fn a_mutated_algorithm_is_translated_or_refused() {
+    check_mutants(&PLUSCAL, mutate_text, 20, 300).assert_cases_occur(&["Accepted", "Refused"]);
 }
 
 #[test]

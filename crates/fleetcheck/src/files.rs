@@ -22,8 +22,7 @@ const DECODED_COPY_COUNT: u64 = 3;
 
 /// Reads a file that the user named. See [`decode_text`].
 pub fn read_text_file(path: &Path) -> Result<String> {
-    read_limited_text(path, MAX_INPUT_BYTES)?
-        .ok_or_else(|| create_size_error(path, MAX_INPUT_BYTES))
+    Ok(decode_text(&read_file_bytes(path)?))
 }
 
 /// As [`read_text_file`], with a higher limit unless `path` is a stream, which may be endless. Returns
@@ -35,24 +34,29 @@ pub fn read_schedule_file(path: &Path, memory_limit: u64) -> Result<Option<Strin
     };
     let fitting_bytes = memory_limit / DECODED_COPY_COUNT;
     let is_oversized = path.metadata().is_ok_and(|it| it.len() > max_bytes);
-    match read_limited_text(path, max_bytes.min(fitting_bytes))? {
+    match read_limited_bytes(path, max_bytes.min(fitting_bytes))? {
         None if is_oversized || max_bytes <= fitting_bytes => {
             Err(create_size_error(path, max_bytes))
         }
-        text => Ok(text),
+        bytes => Ok(bytes.map(|it| decode_text(&it))),
     }
 }
 
+/// Reads a file that the user named, without decoding it.
+pub fn read_file_bytes(path: &Path) -> Result<Vec<u8>> {
+    read_limited_bytes(path, MAX_INPUT_BYTES)?
+        .ok_or_else(|| create_size_error(path, MAX_INPUT_BYTES))
+}
+
 /// Returns `None` if `path` has more than `max_bytes`.
-fn read_limited_text(path: &Path, max_bytes: u64) -> Result<Option<String>> {
+fn read_limited_bytes(path: &Path, max_bytes: u64) -> Result<Option<Vec<u8>>> {
     let read_bytes = || {
         let (file, mut bytes) = (File::open(path)?, Vec::new());
         let fits = file.metadata()?.len() <= max_bytes
             && file.take(max_bytes + 1).read_to_end(&mut bytes)? as u64 <= max_bytes;
         anyhow::Ok(fits.then_some(bytes))
     };
-    let bytes = read_bytes().with_context(|| create_read_error(path))?;
-    Ok(bytes.map(|bytes| decode_text(&bytes)))
+    read_bytes().with_context(|| create_read_error(path))
 }
 
 fn create_size_error(path: &Path, max_bytes: u64) -> anyhow::Error {

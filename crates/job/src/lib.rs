@@ -26,7 +26,7 @@ pub use fleetcheck_frontend::{
 };
 pub use fleetcheck_model::CancellationToken;
 pub use fleetcheck_simulation::{DEFAULT_MAX_DEPTH, WalkOptions, WalkStrategy};
-pub use fleetcheck_tla::{collect_imports, find_module_path};
+pub use fleetcheck_tla::{collect_imports, find_module_path, translate_source};
 pub use job::{Job, prepare, prepare_until, validate_spec, validate_until};
 pub use mutation::ComparedMutant;
 pub use records::early_violation::EarlyViolation;

@@ -43,6 +43,7 @@ pub use limits::{SET_SIZE_LIMIT, TREE_SIZE_LIMIT};
 pub use load::*;
 pub use modules::ModuleFinder;
 pub use operators::*;
+pub use pluscal::{Insertion, find_line_number};
 pub use rewrite::substitute_locals;
 pub use search_values::{LEVEL_VARIABLE, SearchCounts};
 pub use source::*;

@@ -22,7 +22,7 @@ use crate::field_names::check_field_names;
 use crate::level_rules::check_levels;
 use crate::levels::{assign_level, assign_levels};
 use crate::modules::{ModuleFinder, ModuleSet, is_standard_module};
-use crate::pluscal::check_translations;
+use crate::pluscal::{check_translations, update_translation};
 use crate::resolve::{Formulas, resolve_modules};
 use crate::rewrite::{find_alias, inline_aliases, is_recursive};
 use crate::search_values::{
@@ -44,11 +44,14 @@ pub struct TlaError {
 impl Specification {
     pub fn render_diagnostic(&self, diagnostic: &Diagnostic) -> TlaError {
         let source = &self.sources[diagnostic.span.map_or(0, |span| span.file as usize)];
-        let excerpt = diagnostic.span.map(|span| SourceExcerpt {
-            source: &source.text,
-            range: span.start as usize..span.end as usize,
-            line: self.get_line_number(span),
-        });
+        let excerpt = diagnostic
+            .span
+            .map(|it| self.get_written_span(it))
+            .map(|span| SourceExcerpt {
+                source: &source.text,
+                range: span.start as usize..span.end as usize,
+                line: self.get_line_number(span),
+            });
         let report = render_diagnostic(&diagnostic.message, &source.name, excerpt).report;
         let kind = diagnostic.kind;
         TlaError { kind, report }
@@ -120,6 +123,17 @@ pub fn list_environment_names(
             .map(|(_, it)| it);
         let assumptions = specification.assumptions.iter().map(|it| &it.formula);
         collect_environment_names(specification, formulas.chain(assumptions), stop)
+    })
+}
+
+/// Returns the text of `source` with the current translation of its PlusCal algorithm. `options` are those
+/// of `PlusCal options`, and precede the file's.
+pub fn translate_source(
+    source: SourceFile,
+    options: &[&str],
+) -> std::result::Result<String, TlaError> {
+    read_files(vec![source], |specification| {
+        update_translation(&specification.sources[0].text, options)
     })
 }
 
@@ -226,9 +240,10 @@ pub fn collect_imports(
                 written.map(|it| it.name.text.clone()).collect(),
             )
         });
-        let files = specification.sources[1..].iter();
+        let files =
+            (1..specification.sources.len()).map(|file| specification.get_stored_source(file));
         Ok(Imports {
-            files: files.filter(|it| !is_builtin_source(it)).cloned().collect(),
+            files: files.filter(|it| !is_builtin_source(it)).collect(),
             written_operators: written_operators.collect(),
         })
     })

@@ -10,6 +10,7 @@ use crate::library::{
     BuiltinModule, COMMUNITY_OVERRIDES, HELPER_MODULES, PREDEFINED_SYMBOLS, STANDARD_MODULES,
 };
 use crate::parsed_module::{Import, ParsedModule};
+use crate::pluscal::insert_missing_translation;
 use crate::source::BUILTIN_DIRECTORY;
 use crate::syntax::ast::{Definition, Name, Unit};
 use crate::syntax::lexer::{Token, TokenKind, tokenize_modules};
@@ -198,6 +199,7 @@ impl ModuleSet {
 
     /// Returns the name of the file's first module.
     fn add_file(&mut self, specification: &mut Specification, file: usize) -> Result<String> {
+        insert_missing_translation(specification, file)?;
         let mut modules = parse_file(specification, file, false)?;
         let first_name = modules[0].syntax.name.text.clone();
         self.add_module(specification, modules.remove(0));

@@ -5,7 +5,8 @@ use itertools::Itertools;
 use fleetcheck_frontend::{Doubt, DoubtName};
 
 use crate::{
-    Definition, DefinitionId, Diagnostic, Expr, SourceFile, Span, SymbolTable, Value, VariableId,
+    Definition, DefinitionId, Diagnostic, Expr, Insertion, SourceFile, Span, SymbolTable, Value,
+    VariableId, find_line_number,
 };
 
 /// One value per variable.
@@ -18,6 +19,8 @@ pub struct Specification {
     /// The name of the root module.
     pub name: String,
     pub sources: Vec<SourceFile>,
+    /// The PlusCal translations that `sources` have, but their files lack.
+    pub insertions: Vec<Insertion>,
     pub symbols: SymbolTable,
     pub variables: Vec<String>,
     /// By the index of a `Builtin::MappedVariable`, the variable of the root module with its name.
@@ -233,7 +236,24 @@ impl Specification {
 
     /// 1-based.
     pub fn get_line_number(&self, span: Span) -> u32 {
-        let before = &self.sources[span.file as usize].text[..span.start as usize];
-        before.bytes().filter(|&byte| byte == b'\n').count() as u32 + 1
+        find_line_number(
+            &self.sources[span.file as usize].text,
+            &self.insertions,
+            span,
+        )
+    }
+
+    /// Returns `span` or, if it lies in an inserted translation, the part of the algorithm that it translates.
+    pub fn get_written_span(&self, span: Span) -> Span {
+        (self.insertions.iter().find_map(|it| it.find_origin(span))).unwrap_or(span)
+    }
+
+    /// Returns the source `file` without an inserted translation.
+    pub(crate) fn get_stored_source(&self, file: usize) -> SourceFile {
+        let mut source = self.sources[file].clone();
+        if let Some(insertion) = self.insertions.iter().find(|it| it.file as usize == file) {
+            source.text.replace_range(insertion.range.clone(), "");
+        }
+        source
     }
 }

@@ -17,6 +17,7 @@ mod runs;
 mod simulate;
 mod suite;
 mod token;
+mod translate;
 mod validate;
 mod wait;
 mod worker;
@@ -64,6 +65,8 @@ pub enum Command {
     Report(report::ReportArguments),
     /// Compare two saved runs
     Diff(diff::DiffArguments),
+    /// Write the translation of a PlusCal algorithm into its file
+    Translate(translate::TranslateArguments),
     /// Print a Murphi model in the plain dialect of Rumur
     Export(export::ExportArguments),
     /// Write the outbox model and a suite file
@@ -108,6 +111,7 @@ pub fn run_command(command: Command) -> Result<ExitStatus> {
         Command::Suite(arguments) => suite::run_suite(&arguments),
         Command::Report(arguments) => report::run_report(&arguments),
         Command::Diff(arguments) => diff::run_diff(&arguments),
+        Command::Translate(arguments) => translate::run_translate(&arguments),
         Command::Export(arguments) => export::run_export(&arguments),
         Command::Init(arguments) => init::run_init(&arguments),
         Command::Cluster(command) => cluster::run_cluster(&command),

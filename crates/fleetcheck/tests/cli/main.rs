@@ -37,6 +37,7 @@ mod node_changes;
 mod outbox;
 mod output_files;
 mod phase_faults;
+mod pluscal;
 mod random_reductions;
 mod reduction_doubts;
 mod relay;

@@ -130,7 +130,7 @@ VARIABLES pc, count, limit, isDone
 vars == <<pc, count, limit, isDone>>
 ProcSet == {1}
 Init == /\ count = -1 /\ limit = 2 /\ isDone = FALSE
-        /\ pc = [self \in {1} |-> "work"]
+        /\ pc = [self \in ProcSet |-> "work"]
 work(self) == /\ pc[self] = "work"
               /\ count < limit /\ limit > 0
               /\ count' = count + 1
@@ -139,45 +139,18 @@ work(self) == /\ pc[self] = "work"
               /\ limit' = limit
 Worker(self) == work(self)
 Next == \E self \in {1} : Worker(self)
+Spec == Init /\ [][Next]_vars
 \* END TRANSLATION"#;
     for (old, new, expected) in [
         ("", "", None),
         ("count < limit", "(count<limit) (* a - b *)", None),
-        (
-            "count <",
-            "count =<",
-            Some("the algorithm has `await count =< limit /\\ limit > 0`"),
-        ),
-        (
-            "count < limit",
-            "limit < count",
-            Some("the algorithm has `await limit < count /\\ limit > 0`"),
-        ),
-        (
-            "count + 1",
-            "count + 2",
-            Some("the algorithm has `count := count + 2`"),
-        ),
-        (
-            r"/\",
-            r"\/",
-            Some(r"the algorithm has `await count < limit \/ limit > 0`"),
-        ),
-        (
-            ":= TRUE",
-            ":= ~isDone",
-            Some("the algorithm has `isDone := ~isDone`"),
-        ),
-        (
-            "process",
-            "fair process",
-            Some("the algorithm has `fair process (Worker \\in {1})`"),
-        ),
-        (
-            r" /\ limit > 0",
-            "",
-            Some("the algorithm has `count := count + 1`"),
-        ),
+        ("count <", "count =<", Some("`work` from line")),
+        ("count < limit", "limit < count", Some("`work` from line")),
+        ("count + 1", "count + 2", Some("`work` from line")),
+        (r"/\", r"\/", Some("`work` from line")),
+        (":= TRUE", ":= ~isDone", Some("`work` from line")),
+        ("process", "fair process", Some("`Spec` from line")),
+        (r" /\ limit > 0", "", Some("`work` from line")),
     ] {
         let body = format!("{}\n{translation}", algorithm.replacen(old, new, 1));
         let sandbox = create_sandbox(&body, "INIT Init NEXT Next CHECK_DEADLOCK FALSE");

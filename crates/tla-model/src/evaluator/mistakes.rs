@@ -6,7 +6,9 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use fleetcheck_frontend::{Doubt, DoubtName};
-use fleetcheck_tla::{SourceFile, Span, Specification, is_builtin_source};
+use fleetcheck_tla::{
+    Insertion, SourceFile, Span, Specification, find_line_number, is_builtin_source,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Evaluator;
@@ -23,6 +25,7 @@ pub(super) enum Mistake {
 #[derive(Clone, Default)]
 pub struct MistakeLog {
     sources: Arc<[SourceFile]>,
+    insertions: Arc<[Insertion]>,
     variables: Arc<[String]>,
     /// Those that this copy of the evaluator has met.
     own: FxHashSet<Mistake>,
@@ -38,6 +41,7 @@ impl MistakeLog {
     pub fn new(specification: &Specification) -> Self {
         Self {
             sources: specification.sources[..].into(),
+            insertions: specification.insertions[..].into(),
             variables: specification.variables[..].into(),
             ..Self::default()
         }
@@ -73,7 +77,7 @@ impl MistakeLog {
             ),
         };
         let source = &self.sources[span.file as usize];
-        let line = source.text[..span.start as usize].matches('\n').count() as u32 + 1;
+        let line = find_line_number(&source.text, &self.insertions, span);
         (!is_builtin_source(source))
             .then(|| Doubt::new(name, &source.name, line, message).encode_remark())
     }

@@ -24,7 +24,9 @@ fn declare_span(specification: &Specification, name: &str, span: Span) -> Declar
     Declaration {
         name: name.to_owned(),
         location: get_location(specification, span),
-        text: specification.get_source_text(span).to_owned(),
+        text: specification
+            .get_source_text(specification.get_written_span(span))
+            .to_owned(),
         ..Declaration::default()
     }
 }

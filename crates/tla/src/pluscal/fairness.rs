@@ -1,67 +1,95 @@
-//! Compares `fair` and the modifiers of labels with the fairness in the translation's `Spec`.
+//! The fairness conditions of `Spec`.
 
-use super::matcher::{Comparison, Matcher, require_match};
-use super::term::Head;
-use crate::Builtin::{StrongFairness, WeakFairness};
+use itertools::Itertools;
 
-pub fn compare_fairness(matcher: &Matcher) -> Comparison {
-    let algorithm = matcher.algorithm;
-    let has_option = |name| matcher.options.contains(&name);
-    let has_fair_next = algorithm.is_fair || has_option("wfNext");
-    let default_fairness = match has_option("sf") {
-        true => Some(StrongFairness),
-        false => (has_option("wf") || has_option("termination")).then_some(WeakFairness),
+use super::algorithm::{Fairness, StatementKind};
+use super::context::{Context, format_constant, quote_string};
+use super::options::FairnessOption;
+use super::text::Text;
+use crate::Result;
+
+pub fn list_fairness_conditions(
+    context: &Context,
+    option: Option<FairnessOption>,
+) -> Result<Vec<Text>> {
+    let algorithm = context.algorithm;
+    let (has_fair_next, default) = match (option, algorithm.has_processes()) {
+        (Some(FairnessOption::None), true) => return Ok(Vec::new()),
+        (Some(FairnessOption::Processes(fairness)), true) => (algorithm.is_fair, Some(fairness)),
+        (Some(FairnessOption::None) | None, _) => (algorithm.is_fair, None),
+        // Weak and strong fairness of `Next` are equivalent.
+        (Some(_), _) => (true, None),
     };
-    let nodes = (matcher.find_body("Spec")).map_or(Vec::new(), |it| it.list_nodes(|_| true));
-    // The kind of each condition, and the name of its action, which may follow a test of `pc`.
-    let conditions = Vec::from_iter(nodes.iter().filter_map(|node| match node.head {
-        Head::Builtin(kind @ (WeakFairness | StrongFairness)) => {
-            Some((kind, node.children[0].list_conjuncts().pop()?.get_name()?))
-        }
-        _ => None,
-    }));
-    if has_option("nof") {
-        // The translator keeps only the `--fair` of an algorithm without processes.
-        let is_fair = algorithm.is_fair && algorithm.routines.iter().all(|it| it.process.is_none());
-        return require_match(conditions.is_empty() != is_fair, algorithm.span);
+    let mut conditions = Vec::from_iter(has_fair_next.then(|| Text::from("WF_vars(Next)")));
+    for (index, routine) in algorithm.routines.iter().enumerate() {
+        let (Some(process), Some(fairness)) = (&routine.process, routine.fairness.or(default))
+        else {
+            continue;
+        };
+        let identifier = context.format_self(index).unwrap_or_default();
+        let routines = list_called_routines(context, index)?.into_iter();
+        let items =
+            routines.flat_map(|it| list_routine_conditions(context, it, &identifier, fairness));
+        let condition = match process.is_set {
+            true => Text::from(r"\A self \in ") + format_constant(&process.identifiers) + " : ",
+            false => Text::default(),
+        } + match items.collect_vec() {
+            mut items if items.len() == 1 => items.remove(0),
+            items => Text::create_bulleted_list(r"/\", items),
+        };
+        conditions.push(condition.set_origin(routine.span));
     }
-    let find_fairness = |name: &str| conditions.iter().find(|it| it.1 == name).map(|it| it.0);
-    let mut overall_fairness = has_fair_next.then_some(WeakFairness);
-    for routine in algorithm.routines.iter().filter(|it| !it.is_procedure) {
-        let expected = routine.fairness.or(default_fairness);
-        if routine.process.is_some() {
-            let (name, _) = matcher.find_action(routine).ok_or(routine.span)?;
-            require_match(find_fairness(name) == expected, routine.span)?;
-        } else {
-            overall_fairness = overall_fairness.or(expected);
+    Ok(conditions)
+}
+
+/// Lists `process_index` and the procedures that it calls, directly or not.
+fn list_called_routines(context: &Context, process_index: usize) -> Result<Vec<usize>> {
+    let (mut indexes, mut position) = (vec![process_index], 0);
+    while let Some(&index) = indexes.get(position) {
+        for statement in context.algorithm.routines[index].list_statements() {
+            if let StatementKind::Call(name, _) = &statement.kind {
+                let callee = context.scope.find_procedure(name, statement.span)?;
+                indexes.extend((!indexes.contains(&callee)).then_some(callee));
+            }
         }
+        position += 1;
     }
-    // Weak and strong fairness of `Next` are equivalent.
-    require_match(
-        find_fairness("Next").is_some() == overall_fairness.is_some(),
-        algorithm.span,
-    )?;
-    let tested_labels = Vec::from_iter(
-        (nodes
-            .iter()
-            .flat_map(|it| [it.get_operands("#"), it.get_operands(r"\notin")]))
-        .filter_map(|operands| operands.get(1))
-        .flat_map(|it| it.list_nodes(|_| true))
-        .filter_map(|it| it.get_string()),
+    Ok(indexes)
+}
+
+/// A label with `-` is exempt from `fairness`, and one with `+` is strongly fair.
+fn list_routine_conditions(
+    context: &Context,
+    routine_index: usize,
+    process: &Text,
+    fairness: Fairness,
+) -> Vec<Text> {
+    let list_labels = |modifier| {
+        let labels = context.algorithm.routines[routine_index].list_labels();
+        (labels.filter(move |it| it.modifier == Some(modifier)))
+            .map(|it| context.get_label(routine_index, &it.name))
+    };
+    let format_action = |name| context.format_action(routine_index, name, process.clone());
+    let (pc, action) = (
+        Text::from("(pc[") + process.clone() + "]",
+        format_action(context.get_routine_name(routine_index)),
     );
-    for statement in &algorithm.statements {
-        let routine = &algorithm.routines[statement.routine_index];
-        if let Some(label) = statement.label.as_ref().filter(|_| routine.name != "Next")
-            && let Some(name) = matcher.find_label(statement)
-            && let Some((action_name, _)) = matcher.find_action(routine)
-            && find_fairness(action_name).is_some()
-        {
-            // A procedure has one condition for each fair process that calls it.
-            let is_match = (label.modifier == Some("-")) == tested_labels.contains(&name)
-                && (!conditions.contains(&(WeakFairness, action_name))
-                    || (label.modifier == Some("+")) == find_fairness(name).is_some());
-            require_match(is_match, label.span)?;
+    let action = match list_labels("-").map(quote_string).collect_vec() {
+        labels if labels.is_empty() => action,
+        mut labels if labels.len() == 1 => pc + " # " + labels.remove(0) + r") /\ " + action,
+        labels => pc + r" \notin {" + Text::join_items(labels, ",") + r"}) /\ " + action,
+    };
+    let format_condition =
+        |operator: &str, action: Text| Text::from(operator) + action.parenthesize();
+    match fairness {
+        Fairness::Strong => vec![format_condition("SF_vars", action)],
+        Fairness::Weak => {
+            let strong =
+                list_labels("+").map(|label| format_condition("SF_vars", format_action(label)));
+            [format_condition("WF_vars", action)]
+                .into_iter()
+                .chain(strong)
+                .collect()
         }
     }
-    Ok(())
 }

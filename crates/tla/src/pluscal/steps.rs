@@ -1,400 +1,553 @@
-//! Traverses the statements of an algorithm and the actions of its translation together.
+//! Translates the step from each label to an action.
 
 use std::collections::HashSet;
 
-use indexmap::IndexMap;
+use itertools::Itertools;
 
-use super::algorithm::{Declaration, Routine, Statement, StatementId, StatementKind};
-use super::labels::find_required_labels;
-use super::matcher::{Comparison, Matcher, require_match};
-use super::term::{Head, Term};
+use super::algorithm::{Assignment, Declaration, Statement, StatementKind};
+use super::context::{Context, format_initial_value, quote_string};
+use super::expression::Expression;
+use super::text::Text;
 use crate::limits::grow_stack;
-use crate::{Binder, Builtin, Span};
+use crate::{Diagnostic, Result, Span};
 
-/// A statement, or the end of its routine.
-type Position = Option<StatementId>;
-
-struct Traversal<'a> {
-    matcher: &'a Matcher<'a>,
-    /// The values of `pc` whose actions remain to be compared, each with its first statement.
-    pending: Vec<(&'a str, StatementId)>,
-    visited: HashSet<(&'a str, StatementId)>,
-    required_labels: HashSet<StatementId>,
+/// A part of an action.
+#[derive(Default)]
+struct Step<'a> {
+    conjuncts: Vec<Text>,
+    /// The variables that it and the conjuncts before it assign.
+    assigned: HashSet<&'a str>,
+    /// A variable that it assigns although that is in `assigned`.
+    reassigned: Option<&'a str>,
 }
 
-pub fn compare_steps(matcher: &Matcher) -> Comparison {
-    let algorithm = matcher.algorithm;
-    let mut traversal = Traversal {
-        matcher,
-        pending: Vec::new(),
-        visited: HashSet::new(),
-        required_labels: find_required_labels(algorithm),
-    };
-    let initial_labels = list_initial_labels(matcher);
-    let processes = algorithm.routines.iter().filter(|it| !it.is_procedure);
-    for (index, routine) in processes.enumerate() {
-        match &initial_labels {
-            Some(labels) => {
-                let label = labels.get(index).ok_or(routine.span)?;
-                traversal.compare_jump(label, routine.entry, routine.span)?;
+struct StepWriter<'a> {
+    context: &'a Context<'a>,
+    routine_index: usize,
+}
+
+/// Returns the name and the formula of the action of each label of the routine, in source order.
+pub fn translate_steps<'a>(
+    context: &'a Context<'a>,
+    routine_index: usize,
+) -> Result<Vec<(&'a str, Text, Span)>> {
+    let routine = &context.algorithm.routines[routine_index];
+    let (writer, mut actions) = (
+        StepWriter {
+            context,
+            routine_index,
+        },
+        Vec::new(),
+    );
+    writer.collect_actions(
+        &routine.body,
+        if routine.is_procedure {
+            "Error"
+        } else {
+            "Done"
+        },
+        &mut actions,
+    )?;
+    Ok(actions)
+}
+
+impl<'a> Step<'a> {
+    fn create_branch(&self) -> Self {
+        Self {
+            conjuncts: Vec::new(),
+            assigned: self.assigned.clone(),
+            reassigned: None,
+        }
+    }
+
+    /// Returns the conjunction in which those of `variables` that the step does not assign are unchanged.
+    fn complete_text(mut self, variables: &[&str]) -> Text {
+        let unchanged = variables.iter().filter(|it| !self.assigned.contains(**it));
+        self.conjuncts
+            .extend(match unchanged.copied().collect_vec()[..] {
+                [] if self.conjuncts.is_empty() => Some("TRUE".into()),
+                [] => None,
+                [variable] => Some(format!("{variable}' = {variable}").into()),
+                ref names => Some(
+                    Text::from("UNCHANGED << ")
+                        + Text::join_items(names.iter().copied(), ",")
+                        + " >>",
+                ),
+            });
+        Text::create_bulleted_list(r"/\", self.conjuncts)
+    }
+}
+
+impl<'a> StepWriter<'a> {
+    fn get_label(&self, statement: &Statement) -> Option<&'a str> {
+        (statement.label.as_ref()).map(|it| self.context.get_label(self.routine_index, &it.name))
+    }
+
+    /// `exit` is the label that follows `block`, if a step can end in it.
+    fn collect_actions(
+        &self,
+        block: &[Statement],
+        exit: &'a str,
+        actions: &mut Vec<(&'a str, Text, Span)>,
+    ) -> Result<()> {
+        for (index, statement) in block.iter().enumerate() {
+            let label = self.get_label(statement);
+            if let Some((name, span)) = label.zip(statement.label.as_ref().map(|it| it.span)) {
+                let mut step = Step::default();
+                if self.context.has_pc {
+                    step.conjuncts.push(
+                        self.read_component("pc", true, &Step::default())
+                            + " = "
+                            + quote_string(name),
+                    );
+                }
+                self.add_statements(&mut step, &block[index..], Some(exit))?;
+                actions.push((name, step.complete_text(&self.context.variables), span));
             }
-            None => traversal.compare_endless_loop(routine)?,
+            let inner_exit = match statement.kind {
+                StatementKind::While(_) | StatementKind::Loop => label,
+                _ => block.get(index + 1).and_then(|it| self.get_label(it)),
+            };
+            for inner in &statement.blocks {
+                grow_stack(|| self.collect_actions(inner, inner_exit.unwrap_or(exit), actions))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the current value of `variable`. With `is_per_process`, it is the process's component, if there are processes.
+    fn read_component(&self, variable: &str, is_per_process: bool, step: &Step) -> Text {
+        let text = Text::from(variable)
+            + if step.assigned.contains(variable) {
+                "'"
+            } else {
+                ""
+            };
+        text + self.format_subscript(is_per_process).unwrap_or_default()
+    }
+
+    fn format_subscript(&self, is_per_process: bool) -> Option<Text> {
+        let process = self
+            .context
+            .format_self(self.routine_index)
+            .filter(|_| is_per_process)?;
+        Some(Text::from("[") + process + "]")
+    }
+
+    /// `name` occurs in the routine `routine_index`, which is the current one or a procedure that it calls.
+    fn translate_name(&self, routine_index: usize, name: &str, step: &Step) -> Text {
+        let (name, is_per_process) = self
+            .context
+            .find_variable(routine_index, name)
+            .unwrap_or((name, false));
+        self.read_component(name, is_per_process, step)
+    }
+
+    fn format_expression(&self, expression: &Expression, step: &Step) -> Text {
+        expression.format_text(&|name| self.translate_name(self.routine_index, name, step))
+    }
+
+    fn format_operand(&self, expression: &Expression, step: &Step) -> Text {
+        expression.format_operand(&|name| self.translate_name(self.routine_index, name, step))
+    }
+
+    /// Gives `value` to the component that [`Self::read_component`] reads.
+    fn assign_component(
+        &self,
+        step: &mut Step<'a>,
+        variable: &'a str,
+        is_per_process: bool,
+        value: Text,
+    ) {
+        let value = match self.format_subscript(is_per_process) {
+            Some(subscript) => {
+                Text::from(format!("[{variable} EXCEPT !")) + subscript + " = " + value + "]"
+            }
+            None => value,
+        };
+        step.conjuncts
+            .push(Text::from(format!("{variable}' = ")) + value);
+        if !step.assigned.insert(variable) {
+            step.reassigned = Some(variable);
         }
     }
-    for (id, statement) in algorithm.statements.iter().enumerate() {
-        // The translator omits the statements after an endless loop.
-        if let Some(label) = matcher
-            .find_label(statement)
-            .filter(|_| initial_labels.is_some())
+
+    fn add_jump(&self, step: &mut Step<'a>, label: Option<&str>) {
+        if let Some(label) = label.filter(|_| self.context.has_pc) {
+            self.assign_component(step, "pc", true, quote_string(label));
+        }
+    }
+
+    /// Adds the statements of `block` before its first label, and the jump to that label or to `exit`.
+    fn add_block(
+        &self,
+        step: &mut Step<'a>,
+        block: &[Statement],
+        exit: Option<&'a str>,
+    ) -> Result<()> {
+        match block.first().map(|it| self.get_label(it)) {
+            None => self.add_jump(step, exit),
+            Some(label @ Some(_)) => self.add_jump(step, label),
+            Some(None) => grow_stack(|| self.add_statements(step, block, exit))?,
+        }
+        Ok(())
+    }
+
+    /// As [`Self::add_block`], but it ignores the label of the first statement.
+    fn add_statements(
+        &self,
+        step: &mut Step<'a>,
+        block: &[Statement],
+        exit: Option<&'a str>,
+    ) -> Result<()> {
+        for (index, statement) in block.iter().enumerate() {
+            let rest = &block[index + 1..];
+            let next_label = rest.first().and_then(|it| self.get_label(it));
+            let is_loop = matches!(
+                statement.kind,
+                StatementKind::While(_) | StatementKind::Loop
+            );
+            let ends_step = is_loop || statement.can_end_step();
+            let inner_exit = if is_loop {
+                exit
+            } else {
+                next_label.or(exit).filter(|_| ends_step)
+            };
+            let start = step.conjuncts.len();
+            self.add_statement(step, statement, rest, inner_exit)?;
+            if let Some(variable) = step.reassigned {
+                let message = format!(
+                    "`{variable}` is assigned twice in one step; a label must separate the assignments"
+                );
+                return Err(Diagnostic::invalid(statement.span, message));
+            }
+            for conjunct in &mut step.conjuncts[start..] {
+                *conjunct = std::mem::take(conjunct).set_origin(statement.span);
+            }
+            if ends_step {
+                break;
+            } else if next_label.is_some() || rest.is_empty() {
+                self.add_jump(step, next_label.or(exit));
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// `rest` follows `statement` in its block. `exit` is the label after a loop's `rest`, or after any other
+    /// statement in which a step can end.
+    fn add_statement(
+        &self,
+        step: &mut Step<'a>,
+        statement: &Statement,
+        rest: &[Statement],
+        exit: Option<&'a str>,
+    ) -> Result<()> {
+        let Statement {
+            kind, blocks, span, ..
+        } = statement;
+        let format_if = |test: Text, branches: Vec<Text>| {
+            let branches = ["   THEN ", "   ELSE "].into_iter().zip(branches);
+            let lines = branches.map(|(keyword, branch)| Text::from(keyword) + branch);
+            Text::stack_items([Text::from("IF ") + test].into_iter().chain(lines))
+        };
+        let conjunct = match kind {
+            StatementKind::Skip => "TRUE".into(),
+            StatementKind::Await(test) => self.format_expression(test, step),
+            StatementKind::Print(value) => {
+                Text::from("PrintT(") + self.format_expression(value, step) + ")"
+            }
+            StatementKind::Assert(test, message) => {
+                let arguments = [
+                    self.format_expression(test, step) + ",",
+                    quote_string(message),
+                ];
+                Text::from("Assert(") + Text::stack_items(arguments) + ")"
+            }
+            StatementKind::If(test) => format_if(
+                self.format_expression(test, step),
+                self.format_branches(step, blocks.iter().map(|it| (&it[..], exit)))?,
+            ),
+            StatementKind::While(test) => format_if(
+                self.format_expression(test, step),
+                self.format_branches(
+                    step,
+                    [(&blocks[0][..], self.get_label(statement)), (rest, exit)],
+                )?,
+            ),
+            StatementKind::Either => Text::create_bulleted_list(
+                r"\/",
+                self.format_branches(step, blocks.iter().map(|it| (&it[..], exit)))?,
+            ),
+            StatementKind::With(declarations) => {
+                let binders = declarations
+                    .iter()
+                    .map(|it| self.format_binder(it, step))
+                    .collect_vec();
+                let body = self.format_branches(step, [(&blocks[0][..], exit)])?;
+                Text::stack_items(
+                    binders
+                        .into_iter()
+                        .chain(body.into_iter().map(|it| Text::from("  ") + it)),
+                )
+            }
+            StatementKind::Loop => {
+                return self.add_block(step, &blocks[0], self.get_label(statement));
+            }
+            StatementKind::Assign(assignments) => {
+                return self.add_assignments(step, assignments, *span);
+            }
+            StatementKind::Goto(label) => {
+                return self
+                    .find_target(label, *span)
+                    .map(|it| self.add_jump(step, Some(it)));
+            }
+            StatementKind::Return => return self.add_return(step, *span),
+            StatementKind::Call(name, arguments) => {
+                let callee = self.context.scope.find_procedure(name, *span)?;
+                let return_label = match rest.first().filter(|it| it.label.is_none()) {
+                    Some(Statement {
+                        kind: StatementKind::Goto(label),
+                        span,
+                        ..
+                    }) => Some(self.find_target(label, *span)?),
+                    Some(next) => self.require_procedure(next.span).map(|()| None)?,
+                    None => exit,
+                };
+                return self.add_call(step, callee, arguments, return_label, *span);
+            }
+        };
+        step.conjuncts.push(conjunct);
+        Ok(())
+    }
+
+    /// A binder's scope extends over the following lines, which lie in the same conjunct.
+    fn format_binder(&self, declaration: &Declaration, step: &Step) -> Text {
+        let name = self
+            .context
+            .find_variable(self.routine_index, &declaration.name)
+            .map_or(&*declaration.name, |it| it.0);
+        let value = format_initial_value(declaration, &|name| {
+            self.translate_name(self.routine_index, name, step)
+        });
+        let binder = match declaration.is_membership {
+            true => Text::from(format!(r"\E {name} \in ")) + value + ":",
+            false => Text::from(format!("LET {name} == ")) + value + " IN",
+        };
+        binder.set_origin(declaration.span)
+    }
+
+    /// Returns a conjunction for each block with its exit. All of them assign the same variables.
+    fn format_branches<'b>(
+        &self,
+        step: &mut Step<'a>,
+        blocks: impl IntoIterator<Item = (&'b [Statement], Option<&'a str>)>,
+    ) -> Result<Vec<Text>> {
+        let mut branches = Vec::new();
+        for (block, exit) in blocks {
+            let mut branch = step.create_branch();
+            self.add_block(&mut branch, block, exit)?;
+            branches.push(branch);
+        }
+        (step.assigned).extend(branches.iter().flat_map(|it| &it.assigned));
+        let assigned = (self.context.variables.iter().copied())
+            .filter(|it| step.assigned.contains(it))
+            .collect_vec();
+        Ok(branches
+            .into_iter()
+            .map(|it| it.complete_text(&assigned))
+            .collect())
+    }
+
+    /// All values and indexes are evaluated before the first assignment.
+    fn add_assignments(
+        &self,
+        step: &mut Step<'a>,
+        assignments: &[Assignment],
+        span: Span,
+    ) -> Result<()> {
+        let before = step.create_branch();
+        let create_error = |message| Err(Diagnostic::invalid(span, message));
+        for (name, group) in
+            &(assignments.iter().sorted_by_key(|it| &it.variable)).chunk_by(|it| &it.variable)
         {
-            traversal.compare_jump(label, Some(id), statement.span)?;
+            let group = group.collect_vec();
+            let control_variable = ["pc", "stack"]
+                .into_iter()
+                .find(|it| it == name && self.context.variables.contains(it));
+            let found = self.context.find_variable(self.routine_index, name);
+            let Some((variable, is_per_process)) = found.or(control_variable.map(|it| (it, true)))
+            else {
+                return create_error(format!(
+                    "`{name}` is assigned, but it is no variable of the algorithm"
+                ));
+            };
+            if group.len() > 1 && group.iter().any(|it| it.path.is_empty()) {
+                return create_error(format!("`{name}` is assigned twice in one statement"));
+            }
+            if let [Assignment { path, value, .. }] = group[..]
+                && path.is_empty()
+            {
+                self.assign_component(
+                    step,
+                    variable,
+                    is_per_process,
+                    self.format_operand(value, &before),
+                );
+                continue;
+            }
+            let updates =
+                group
+                    .iter()
+                    .enumerate()
+                    .map(|(index, Assignment { path, value, .. })| {
+                        let prefix = Text::from("!")
+                            + self.format_subscript(is_per_process).unwrap_or_default();
+                        let target = path.iter().fold(prefix, |text, part| {
+                            text + self.format_expression(part, &before)
+                        });
+                        target
+                            + " = "
+                            + self.format_operand(value, &before)
+                            + if index + 1 < group.len() { "," } else { "]" }
+                    });
+            self.assign_component(
+                step,
+                variable,
+                false,
+                Text::from(format!("[{variable} EXCEPT ")) + Text::stack_items(updates),
+            );
+        }
+        Ok(())
+    }
+
+    fn find_target(&self, label: &str, span: Span) -> Result<&'a str> {
+        (self
+            .context
+            .find_label(self.routine_index, label)
+            .or((label == "Done").then_some("Done")))
+        .ok_or_else(|| {
+            Diagnostic::invalid(
+                span,
+                format!("this process or procedure has no label `{label}`"),
+            )
+        })
+    }
+
+    fn require_procedure(&self, span: Span) -> Result<()> {
+        match self.context.algorithm.routines[self.routine_index].is_procedure {
+            true => Ok(()),
+            false => Err(Diagnostic::invalid(
+                span,
+                "`return` is outside a procedure; `goto Done` ends a process",
+            )),
         }
     }
-    while let Some((label, id)) = traversal.pending.pop() {
-        let span = algorithm.statements[id].span;
-        let conjuncts = matcher.list_conjuncts(matcher.find_body(label).ok_or(span)?);
-        // The first conjunct tests `pc`.
-        traversal.compare_sequence(Some(id), true, conjuncts.get(1..).ok_or(span)?, None, span)?;
-    }
-    Ok(())
-}
 
-/// Lists the initial value of `pc` for each process. Returns `None` if the translation has no `pc`.
-fn list_initial_labels<'a>(matcher: &'a Matcher) -> Option<Vec<&'a str>> {
-    let mut conjuncts = matcher.find_body("Init")?.list_conjuncts().into_iter();
-    let value = conjuncts.find_map(|it| match it.get_operands("=") {
-        [name, value] if name.get_name() == Some("pc") => {
-            Some(value.children.last().unwrap_or(value))
-        }
-        _ => None,
-    })?;
-    let arms = value.get_operands("CASE").iter().skip(1).step_by(2);
-    Some(arms.chain([value]).filter_map(Term::get_string).collect())
-}
-
-/// Returns `e` if `conjunct` is `variable' = e` or `variable' = [variable EXCEPT ![self] = e]`.
-fn find_assigned_value<'a>(conjunct: &'a Term, variable: &str) -> Option<&'a Term> {
-    let (_, value) = conjunct.split_assignment().filter(|it| it.0 == variable)?;
-    (value.get_operands("EXCEPT").last()).map_or(Some(value), |it| it.children.last())
-}
-
-impl<'a> Traversal<'a> {
-    /// Compares a process of a translation without `pc`, which is the body of one `while (TRUE)`.
-    fn compare_endless_loop(&mut self, routine: &Routine) -> Comparison {
-        let matcher = self.matcher;
-        let statement = &matcher.algorithm.statements[routine.entry.ok_or(routine.span)?];
-        require_match(
-            matches!(statement.kind, StatementKind::Loop),
-            statement.span,
-        )?;
-        let conjuncts = matcher.list_conjuncts(matcher.find_action(routine).ok_or(routine.span)?.1);
-        self.compare_sequence(
-            statement.blocks[0].first().copied(),
-            false,
-            &conjuncts,
-            Some(routine.entry),
-            statement.span,
+    /// Lists the names of the local variables of a procedure, and those of its parameters.
+    fn list_frame_variables(&self, routine_index: usize) -> (Vec<&'a str>, Vec<&'a str>) {
+        let ids = self.context.scope.list_variables(routine_index);
+        let mut parameters = ids
+            .map(|id| self.context.get_variable_name(id))
+            .collect_vec();
+        (
+            parameters.split_off(self.context.algorithm.routines[routine_index].parameter_count),
+            parameters,
         )
     }
 
-    fn requires_label(&self, position: Position) -> bool {
-        position.is_some_and(|id| self.required_labels.contains(&id))
+    /// Applies `operator` to the process's stack.
+    fn format_stack(&self, operator: &str, step: &Step) -> Text {
+        Text::from(operator) + self.read_component("stack", true, step).parenthesize()
     }
 
-    /// Whether the translator may have added `label` at `position`.
-    fn is_generated(&self, label: &str, position: Position) -> bool {
-        self.requires_label(position)
-            && (label.starts_with("Lbl_")
-                || (self.matcher.options.windows(2))
-                    .any(|it| it[0] == "labelRoot" && label.starts_with(it[1])))
+    fn restore_variables(&self, step: &mut Step<'a>, variables: &[&'a str]) {
+        for variable in variables {
+            let value = self.format_stack("Head", step) + "." + *variable;
+            self.assign_component(step, variable, true, value);
+        }
     }
 
-    /// Compares the value `label` of `pc` with `position`, to which the part at `span` leads.
-    fn compare_jump(&mut self, label: &'a str, position: Position, span: Span) -> Comparison {
-        let Some(id) = position else {
-            return require_match(["Done", "Error"].contains(&label), span);
-        };
-        let statement = &self.matcher.algorithm.statements[id];
-        match (&statement.label, &statement.kind) {
-            (Some(own), _) => require_match(self.matcher.matches_name(&own.name, label), own.span)?,
-            (None, StatementKind::Goto(name))
-                if !self.requires_label(position) && self.matcher.matches_name(name, label) =>
-            {
-                return self.compare_goto(label, statement, name);
-            }
-            (None, _) => require_match(self.is_generated(label, position), statement.span)?,
-        }
-        if self.visited.insert((label, id)) {
-            self.pending.push((label, id));
-        }
+    fn add_return(&self, step: &mut Step<'a>, span: Span) -> Result<()> {
+        self.require_procedure(span)?;
+        let (locals, parameters) = self.list_frame_variables(self.routine_index);
+        self.restore_variables(step, &[vec!["pc"], locals, parameters].concat());
+        self.assign_component(step, "stack", true, self.format_stack("Tail", step));
         Ok(())
     }
 
-    /// Compares `conjuncts` with the statements from `position` on, which follow the part at `span`.
-    /// They must end by assigning `pc`, or else at `exit`.
-    fn compare_sequence(
-        &mut self,
-        mut position: Position,
-        mut is_step_start: bool,
-        mut conjuncts: &[&'a Term],
-        exit: Option<Position>,
-        mut span: Span,
-    ) -> Comparison {
-        loop {
-            if exit == Some(position) {
-                return require_match(conjuncts.is_empty(), span);
-            }
-            let next_label = match conjuncts {
-                [only] => find_assigned_value(only, "pc").and_then(Term::get_string),
-                _ => None,
-            };
-            let statement = position.map(|id| &self.matcher.algorithm.statements[id]);
-            let label = (statement.and_then(|it| it.label.as_ref())).filter(|_| !is_step_start);
-            let Some(statement) = statement.filter(|_| label.is_none()) else {
-                let next_label = next_label.ok_or(label.map_or(span, |it| it.span))?;
-                return self.compare_jump(next_label, position, span);
-            };
-            span = statement.span;
-            if !std::mem::take(&mut is_step_start) && self.requires_label(position) {
-                return self.compare_jump(next_label.ok_or(span)?, position, span);
-            }
-            if matches!(statement.kind, StatementKind::Loop) {
-                position = statement.blocks[0].first().copied();
-                continue;
-            }
-            match (self.count_conjuncts(statement, conjuncts), next_label) {
-                (Some(count), _) => conjuncts = &conjuncts[count..],
-                (None, Some(label)) => {
-                    return match &statement.kind {
-                        StatementKind::Goto(name) => self.compare_goto(label, statement, name),
-                        // A procedure that ends by calling itself may change only `pc`.
-                        StatementKind::Call(call) => self.compare_call(statement, call, conjuncts),
-                        _ => Err(span),
-                    };
-                }
-                (None, None) => {
-                    let (first, rest) = conjuncts.split_first().ok_or(span)?;
-                    match &statement.kind {
-                        StatementKind::Call(call) => {
-                            return self.compare_call(statement, call, conjuncts);
-                        }
-                        StatementKind::Return => {
-                            return require_match(find_assigned_value(first, "pc").is_some(), span);
-                        }
-                        _ if rest.is_empty() && exit.is_none() => {
-                            return self.compare_branches(statement, first, None);
-                        }
-                        _ => self.compare_branches(statement, first, Some(statement.successor))?,
-                    }
-                    conjuncts = rest;
-                }
-            }
-            position = statement.successor;
-        }
-    }
-
-    /// Compares the value `label` of `pc` with `statement`, which is `goto name`.
-    fn compare_goto(&mut self, label: &'a str, statement: &Statement, name: &str) -> Comparison {
-        require_match(self.matcher.matches_name(name, label), statement.span)?;
-        let target = self.matcher.labels.get(&(statement.routine_index, name));
-        self.compare_jump(label, target.copied(), statement.span)
-    }
-
-    /// If `conjuncts` start with the translation of `statement`, and that has no control flow, returns
-    /// the length of that translation.
-    fn count_conjuncts(&self, statement: &Statement, conjuncts: &[&Term]) -> Option<usize> {
-        let matcher = self.matcher;
-        let routine = &matcher.algorithm.routines[statement.routine_index];
-        let count_application = |operator, expected| {
-            let actual = conjuncts.first()?.get_operands(operator).first()?;
-            (matcher.matches_term(Some(routine), expected, actual)).then_some(1)
-        };
-        match &statement.kind {
-            StatementKind::Skip => Some(0),
-            StatementKind::Assert(condition) => count_application("Assert", condition),
-            StatementKind::Print(value) => count_application("PrintT", value),
-            StatementKind::Await(condition) => {
-                let expected = matcher.list_conjuncts(condition);
-                (expected.iter().zip(conjuncts.get(..expected.len())?))
-                    .all(|(left, right)| matcher.matches_term(Some(routine), left, right))
-                    .then_some(expected.len())
-            }
-            StatementKind::Assign(assignments) => {
-                let mut updates = group_updates(assignments)?;
-                // `x' = x` is not among the conjuncts.
-                updates.retain(|name, it| {
-                    it[0].len() > 1
-                        || it[0][0].get_name() != Some(name)
-                        || matcher.needs_subscript(Some(routine), name)
-                });
-                let actual = conjuncts.get(..updates.len())?;
-                let is_match = updates.iter().all(|(name, updates)| {
-                    (actual.iter()).any(|it| matcher.matches_assignment(routine, name, updates, it))
-                });
-                // Within `||` a variable has its old value, and afterwards its new one.
-                let targets = Vec::from_iter(actual.iter().filter_map(|it| it.split_assignment()));
-                let count_uses = |term: &Term, name| {
-                    let nodes = term.list_nodes(|_| true);
-                    let primed = nodes.iter().flat_map(|it| it.get_operands("'"));
-                    let is_variable = |it: &&Term| it.get_name() == Some(name);
-                    (
-                        primed.filter(is_variable).count(),
-                        nodes.into_iter().filter(is_variable).count(),
-                    )
-                };
-                let later = conjuncts[actual.len()..]
-                    .iter()
-                    .map_while(|it| it.split_assignment());
-                let has_expected_primes = targets.iter().all(|&(name, _)| {
-                    (assignments.iter().any(|it| count_uses(&it.1, name).0 > 0)
-                        || targets.iter().all(|it| count_uses(it.1, name).0 == 0))
-                        && later
-                            .clone()
-                            .map(|it| count_uses(it.1, name))
-                            .all(|(primed, total)| primed == total)
-                });
-                (is_match && has_expected_primes).then_some(updates.len())
-            }
-            _ => None,
-        }
-    }
-
-    /// Compares a `statement` that has blocks with `actual`. See `compare_sequence` for `exit`.
-    fn compare_branches(
-        &mut self,
-        statement: &Statement,
-        actual: &'a Term,
-        exit: Option<Position>,
-    ) -> Comparison {
-        let (matcher, span) = (self.matcher, statement.span);
-        let routine = Some(&matcher.algorithm.routines[statement.routine_index]);
-        let branches = match (&statement.kind, &actual.head) {
-            (StatementKind::If(test) | StatementKind::While(test), Head::Builtin(Builtin::If)) => {
-                require_match(
-                    matcher.matches_term(routine, test, &actual.children[0]),
-                    span,
-                )?;
-                &actual.children[1..]
-            }
-            (StatementKind::Either, Head::Builtin(Builtin::Or))
-                if statement.blocks.len() == actual.children.len() =>
-            {
-                &actual.children
-            }
-            (StatementKind::With(declarations), _) => {
-                let enter = |outer, it: &Declaration| {
-                    enter_binding(matcher, routine, it, outer).ok_or(it.span)
-                };
-                std::slice::from_ref(declarations.iter().try_fold(actual, enter)?)
-            }
-            _ => return Err(span),
-        };
-        for (index, branch) in branches.iter().enumerate() {
-            let first = statement.blocks.get(index).and_then(|it| it.first());
-            let (position, conjuncts) = (
-                first.copied().or(statement.successor),
-                matcher.list_conjuncts(branch),
-            );
-            grow_stack(|| self.compare_sequence(position, false, &conjuncts, exit, span))?;
-        }
-        Ok(())
-    }
-
-    fn compare_call(
-        &mut self,
-        statement: &Statement,
-        call: &Term,
-        conjuncts: &[&'a Term],
-    ) -> Comparison {
-        let (matcher, span) = (self.matcher, statement.span);
-        let routines = &matcher.algorithm.routines;
-        let is_callee = |it: &&Routine| it.is_procedure && call.get_name() == Some(&it.name);
-        let callee = routines.iter().find(is_callee).ok_or(span)?;
-        for (index, variable) in callee.variables.iter().enumerate() {
-            let value = call.children.get(index).unwrap_or(&variable.value);
-            let (caller, updates) = (&routines[statement.routine_index], [vec![value.clone()]]);
-            let is_assigned = |it: &&Term| {
-                (it.split_assignment()).is_some_and(|it| matcher.matches_name(&variable.name, it.0))
-            };
-            let is_match = (conjuncts.iter())
-                .any(|it| matcher.matches_assignment(caller, &variable.name, &updates, it))
-                || value.get_name() == Some(&variable.name) && !conjuncts.iter().any(is_assigned);
-            require_match(is_match, span)?;
-        }
-        // The other conjuncts of a call assign `pc`, `stack` and the variables of a caller that returns.
-        let variables = callee.variables.iter().chain(
-            routines
-                .get(statement.routine_index)
-                .filter(|_| self.is_tail_call(statement))
-                .into_iter()
-                .flat_map(|it| &it.variables),
+    /// Without a `return_label`, it is a tail call, whose frame replaces the caller's.
+    fn add_call(
+        &self,
+        step: &mut Step<'a>,
+        callee: usize,
+        arguments: &[Expression],
+        return_label: Option<&str>,
+        span: Span,
+    ) -> Result<()> {
+        let (procedure, before) = (
+            &self.context.algorithm.routines[callee],
+            step.create_branch(),
         );
-        let names = Vec::from_iter(variables.map(|it| it.name.as_str()).chain(["pc", "stack"]));
-        let is_expected = |it: &&Term| {
-            (it.split_assignment())
-                .is_some_and(|it| names.iter().any(|name| matcher.matches_name(name, it.0)))
-        };
-        require_match(conjuncts.iter().all(is_expected), span)?;
-        let find_value = |name| {
-            (conjuncts
+        let (locals, parameters) = self.list_frame_variables(callee);
+        if arguments.len() != parameters.len() {
+            let (name, expected, actual) = (&procedure.name, parameters.len(), arguments.len());
+            let message =
+                format!("the procedure `{name}` takes {expected} arguments, not {actual}");
+            return Err(Diagnostic::invalid(span, message));
+        }
+        for (parameter, argument) in parameters.iter().zip(arguments) {
+            self.assign_component(
+                step,
+                parameter,
+                true,
+                self.format_operand(argument, &before),
+            );
+        }
+        if return_label.is_some() || callee != self.routine_index {
+            let (return_label, lower_frames) = match return_label {
+                Some(label) => (
+                    quote_string(label),
+                    self.read_component("stack", true, &before),
+                ),
+                None => {
+                    // As in the reference translator, the caller's parameters keep their values.
+                    self.restore_variables(step, &self.list_frame_variables(self.routine_index).0);
+                    (
+                        self.format_stack("Head", &before) + ".pc",
+                        self.format_stack("Tail", &before),
+                    )
+                }
+            };
+            let saved = locals
                 .iter()
-                .find_map(|it| find_assigned_value(it, name)))
-            .ok_or(span)
-        };
-        self.compare_jump(
-            find_value("pc")?.get_string().ok_or(span)?,
-            callee.entry,
-            span,
-        )?;
-        let frame = find_value("stack").map_or(Vec::new(), |it| it.list_nodes(|_| true));
-        let field = frame.iter().find(|it| it.get_string() == Some("pc"));
-        match field.and_then(|it| it.children.first()?.get_string()) {
-            Some(label) => self.compare_jump(label, statement.successor, span),
-            None => require_match(self.is_tail_call(statement), span),
+                .chain(&parameters)
+                .map(|it| (*it, self.read_component(it, true, &before)));
+            let fields = [
+                (
+                    "procedure",
+                    quote_string(self.context.get_routine_name(callee)),
+                ),
+                ("pc", return_label),
+            ];
+            let fields = fields
+                .into_iter()
+                .chain(saved)
+                .map(|(name, value)| Text::from(name) + " |-> " + value);
+            let frame = Text::from("<< [") + Text::join_items(fields, ",") + "] >>";
+            self.assign_component(
+                step,
+                "stack",
+                true,
+                Text::stack_items([frame, Text::from(r"\o ") + lower_frames]),
+            );
         }
-    }
-
-    fn is_tail_call(&self, call: &Statement) -> bool {
-        let successor = call
-            .successor
-            .map(|id| &self.matcher.algorithm.statements[id]);
-        successor.is_some_and(|it| matches!(it.kind, StatementKind::Return))
-            && !self.requires_label(call.successor)
-    }
-}
-
-/// Returns the updates of each variable, each as its keys and then its value.
-fn group_updates(assignments: &[(Term, Term)]) -> Option<IndexMap<&str, Vec<Vec<Term>>>> {
-    let mut updates = IndexMap::<_, Vec<_>>::new();
-    for (target, value) in assignments {
-        let (mut target, mut update) = (target, vec![value.clone()]);
-        while target.head == Head::Builtin(Builtin::Apply) {
-            update.insert(0, target.children[1].clone());
-            target = &target.children[0];
+        for (name, declaration) in locals.iter().zip(&procedure.variables[parameters.len()..]) {
+            let value =
+                format_initial_value(declaration, &|name| self.translate_name(callee, name, step));
+            self.assign_component(step, name, true, value);
         }
-        updates.entry(target.get_name()?).or_default().push(update);
+        self.add_jump(step, Some(self.context.get_first_label(callee)));
+        Ok(())
     }
-    Some(updates)
-}
-
-/// Returns the body of `actual`, if that is the `\E` or `LET` for `declaration` in a `with`.
-fn enter_binding<'a>(
-    matcher: &Matcher,
-    routine: Option<&Routine>,
-    declaration: &Declaration,
-    actual: &'a Term,
-) -> Option<&'a Term> {
-    let head = match declaration.is_membership {
-        true => Head::Binder(Binder::Exists),
-        false => Head::Keyword("LET"),
-    };
-    let [binding, body] = &*actual.children else {
-        return None;
-    };
-    let expected = [
-        Term::create_reference(&declaration.name, []),
-        declaration.value.clone(),
-    ];
-    (actual.head == head && matcher.matches_terms(routine, &expected, &binding.children))
-        .then_some(body)
 }

@@ -9,6 +9,7 @@ use super::references::{apply_binding, forward_parameters, get_qualified_binding
 use super::scope::{Scope, ScopeEntry, Target, Visibility};
 use super::{Origin, Resolver};
 use crate::config::{Override, Replacement};
+use crate::pluscal::DEFAULT_VALUE;
 use crate::rewrite::is_recursive;
 use crate::syntax::ast::{Instance, Name};
 use crate::{Builtin, DefinitionId, Diagnostic, Expr, ExprKind, Result, Span, Value};
@@ -93,12 +94,29 @@ pub fn apply_overrides<'a>(
     for id in overridden.into_keys() {
         definitions[id].is_recursive = is_recursive(definitions, id);
     }
+    assign_default_values(resolver);
     let unassigned = (resolver.origins.iter()).position(|origin| origin.is_unassigned_constant);
     unassigned.map_or(Ok(applied), |id| {
         let name = &resolver.specification.definitions[id].name;
         let message = format!("the configuration gives the constant `{name}` no value");
         Err(Diagnostic::invalid(resolver.origins[id].path[0], message))
     })
+}
+
+/// Makes the `defaultInitValue` of an inserted translation a model value, unless it has another value.
+fn assign_default_values(resolver: &mut Resolver) {
+    let specification = &mut *resolver.specification;
+    for (id, origin) in resolver.origins.iter_mut().enumerate() {
+        if origin.is_unassigned_constant
+            && specification.definitions[id].name == DEFAULT_VALUE
+            && let span = origin.path[0]
+            && specification.get_written_span(span) != span
+        {
+            let value = Value::Model(specification.symbols.declare_symbol(DEFAULT_VALUE));
+            specification.definitions[id].body = Expr::new(ExprKind::Constant(value), span);
+            origin.is_unassigned_constant = false;
+        }
+    }
 }
 
 /// Makes definition `id` a table that maps `arguments` to `value`. As in TLC, the first entry for

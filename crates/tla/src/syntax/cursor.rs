@@ -12,6 +12,8 @@ pub struct Cursor<'a> {
     /// The column of the innermost bulleted list. A token at or left of it ends the list item.
     pub(super) bullet_column: u32,
     pub(super) depth: usize,
+    /// Within a PlusCal statement, `:=` and `||` end an expression.
+    pub is_in_statement: bool,
     /// The consumed string literals, in the order in which TLC ranks them.
     pub strings: Vec<String>,
 }
@@ -23,6 +25,7 @@ impl<'a> Cursor<'a> {
             index: 0,
             bullet_column: 0,
             depth: 0,
+            is_in_statement: false,
             strings: Vec::new(),
         }
     }

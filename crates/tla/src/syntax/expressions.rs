@@ -12,6 +12,18 @@ pub fn parse_expression(cursor: &mut Cursor) -> Result<Syntax> {
     parse_operand(cursor, None)
 }
 
+/// Whether all of `tokens` would be the right operand of a preceding `=`.
+pub fn is_comparison_operand(tokens: &[Token]) -> bool {
+    let end = tokens.last().map(|last| Token {
+        kind: TokenKind::End,
+        ..*last
+    });
+    let tokens = Vec::from_iter(tokens.iter().cloned().chain(end));
+    let mut cursor = Cursor::new(&tokens);
+    parse_operand(&mut cursor, Operator::find_infix("=")).is_ok()
+        && cursor.index + 1 == tokens.len()
+}
+
 /// Parses the right operand of `enclosing`.
 pub fn parse_operand(cursor: &mut Cursor, enclosing: Option<Operator>) -> Result<Syntax> {
     cursor.parse_nested(|cursor| {
@@ -19,6 +31,7 @@ pub fn parse_operand(cursor: &mut Cursor, enclosing: Option<Operator>) -> Result
         let mut left = parse_prefixed(cursor)?;
         let mut previous_name = "";
         while let Some(operator) = Operator::find_infix(cursor.peek_symbol(0))
+            && !(cursor.is_in_statement && matches!(operator.name, ":=" | "||"))
             && binds_tighter(operator, enclosing, cursor.get_span())?
         {
             let name = cursor.take_name(operator.name);

@@ -60,11 +60,69 @@ pub fn tokenize_text(text: &str, file: u32) -> Result<Vec<Token>> {
     Ok(tokens)
 }
 
+/// Returns the tokens of `text` from the offset `start` on, with those for `;`. They end with `TokenKind::End`
+/// at the first invalid one, whose error is also returned.
+pub fn tokenize_algorithm(
+    text: &str,
+    start: usize,
+    file: u32,
+) -> (Vec<Token>, Option<Box<Diagnostic>>) {
+    let (mut lexer, mut tokens) = (Lexer::new(text, file), Vec::new());
+    lexer.advance(start);
+    loop {
+        let result = lexer.read_token();
+        let create_token = |kind, length| Token {
+            kind,
+            span: lexer.get_span(length),
+            column: lexer.column + 1,
+            is_junction_word: false,
+        };
+        match result {
+            Ok(token) if token.kind != TokenKind::End => tokens.push(token),
+            Err(_) if lexer.get_rest().starts_with(';') => {
+                tokens.push(create_token(TokenKind::Symbol(";"), 1));
+                lexer.advance(1);
+            }
+            result => {
+                tokens.push(create_token(TokenKind::End, 0));
+                return (tokens, result.err());
+            }
+        }
+    }
+}
+
+/// If `offset` lies in a comment `(* ... *)` of the first module of `text`, returns the offset after that.
+pub fn find_comment_end(text: &str, offset: usize, file: u32) -> Result<Option<usize>> {
+    let tokens = tokenize_modules(text, file)?
+        .into_iter()
+        .next()
+        .unwrap_or_default();
+    let index = tokens.partition_point(|it| (it.span.start as usize) < offset);
+    if index == 0 || index == tokens.len() {
+        return Ok(None);
+    }
+    let mut lexer = Lexer::new(text, file);
+    lexer.offset = tokens[index - 1].span.end as usize;
+    let mut is_block_comment = false;
+    while lexer.offset < offset {
+        lexer.advance(take_while(lexer.get_rest(), is_blank).len());
+        is_block_comment = lexer.get_rest().starts_with("(*");
+        if !lexer.skip_comment()? {
+            return Ok(None);
+        }
+    }
+    Ok(is_block_comment.then_some(lexer.offset))
+}
+
 fn find_module_header(text: &str) -> Option<usize> {
     text.match_indices("MODULE").find_map(|(offset, _)| {
         let before = text[..offset].trim_end_matches([' ', '\t']);
         before.ends_with("----").then(|| before.len() - 4)
     })
+}
+
+fn is_blank(character: char) -> bool {
+    character.is_whitespace() || character == '\u{feff}'
 }
 
 fn is_name_character(character: char) -> bool {
@@ -150,26 +208,33 @@ impl<'a> Lexer<'a> {
 
     fn skip_whitespace_and_comments(&mut self) -> Result<()> {
         loop {
-            let is_blank = |character: char| character.is_whitespace() || character == '\u{feff}';
             self.advance(take_while(self.get_rest(), is_blank).len());
-            let rest = self.get_rest();
-            if rest.starts_with(r"\*") {
-                self.advance(rest.find(['\n', '\r']).unwrap_or(rest.len()));
-            } else if rest.starts_with("(*") {
-                let (mut depth, mut length) = (1, 2);
-                while depth > 0 {
-                    (depth, length) = match rest.as_bytes().get(length..length + 2) {
-                        Some(b"(*") => (depth + 1, length + 2),
-                        Some(b"*)") => (depth - 1, length + 2),
-                        Some(_) => (depth, length + 1),
-                        None => return Err(self.create_error(2, "this comment has no `*)`")),
-                    };
-                }
-                self.advance(length);
-            } else {
+            if !self.skip_comment()? {
                 return Ok(());
             }
         }
+    }
+
+    /// Returns whether a comment starts at the current offset.
+    fn skip_comment(&mut self) -> Result<bool> {
+        let rest = self.get_rest();
+        if rest.starts_with(r"\*") {
+            self.advance(rest.find(['\n', '\r']).unwrap_or(rest.len()));
+        } else if rest.starts_with("(*") {
+            let (mut depth, mut length) = (1, 2);
+            while depth > 0 {
+                (depth, length) = match rest.as_bytes().get(length..length + 2) {
+                    Some(b"(*") => (depth + 1, length + 2),
+                    Some(b"*)") => (depth - 1, length + 2),
+                    Some(_) => (depth, length + 1),
+                    None => return Err(self.create_error(2, "this comment has no `*)`")),
+                };
+            }
+            self.advance(length);
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
     }
 
     fn create_error(&self, byte_count: usize, message: &str) -> Box<Diagnostic> {

@@ -11,5 +11,5 @@ mod proofs;
 mod units;
 
 pub use cursor::Cursor;
-pub use expressions::parse_expression;
+pub use expressions::{is_comparison_operand, parse_expression};
 pub use units::{parse_let_unit, parse_module};

@@ -24,6 +24,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Doubts](design/doubts.md) | A run with an unsettled doubt is not verified, and a bounded search settles those of small models |
 | [Hidden errors](design/hidden-errors.md) | Shapes decide whether a hidden assignment can fail, and a quantifier with a partial operator evaluates every permuted element |
 | [Mutation](design/mutation.md) | A mutant is an edit of the text, and one search in the interpreter compares all with the original |
+| [Conformance tests](design/conformance-tests.md) | An implementation takes, for each mutant, a step on which that differs from the model |
 | [Simulation](design/simulation.md) | Random walks find the defects that lie beyond a breadth-first search |
 | [Locality](design/locality.md) | How the first engine chose its leaf; replaced by sets |
 

@@ -3,6 +3,7 @@
 mod arguments;
 mod build_id;
 mod commands;
+mod conformance;
 mod console;
 mod dashboard;
 mod exit;

@@ -3,6 +3,7 @@
 //! One breadth-first search of the model serves all mutants: until their first difference, they have its states.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Instant;
 
 use indexmap::IndexMap;
@@ -77,67 +78,74 @@ fn sort_value(value: &mut Value) {
     });
 }
 
-/// Fires the rules, or without a `state` the start states, that `is_selected` accepts by index.
-pub(crate) fn fire_declarations<I: Interpreter>(
+/// A firing that is not disabled.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Step {
+    /// The index of the rule, or of the start state.
+    pub rule: usize,
+    pub arguments: Arc<[Value]>,
+    /// `None` if the step fails, or a constraint discards it.
+    pub successor: Option<State>,
+    pub is_stuttering: bool,
+}
+
+impl Step {
+    pub(crate) fn changes_state(&self) -> bool {
+        self.successor.is_some() && !self.is_stuttering
+    }
+
+    pub(crate) fn has_same_instance(&self, other: &Self) -> bool {
+        self.rule == other.rule && self.arguments == other.arguments
+    }
+}
+
+/// Fires the rules, or without a `state` the start states, that `is_selected` accepts by index. Each step comes with
+/// its successor. Returns `None` at a limit of the interpreter.
+fn fire_rules<I: Interpreter>(
     interpreter: &I,
     state: Option<&I::State>,
     is_selected: impl Fn(usize) -> bool,
-) -> Vec<(usize, Firing<I::State>)> {
+) -> Option<Vec<(Step, Option<I::State>)>> {
     let outline = interpreter.get_outline();
     let count = state.map_or(outline.start_states.len(), |_| outline.rules.len());
-    let fire = |index| {
-        let firings = interpreter.fire_declaration(index, &[], state);
-        firings.into_iter().map(move |firing| (index, firing))
-    };
-    (0..count)
-        .filter(|&it| is_selected(it))
-        .flat_map(fire)
-        .collect()
-}
-
-/// As [`fire_declarations`], for the successors alone. Returns `None` if an evaluation fails.
-fn list_successors<I: Interpreter>(
-    interpreter: &I,
-    state: Option<&I::State>,
-    is_selected: impl Fn(usize) -> bool,
-) -> Option<Vec<(PathStep, I::State)>> {
-    let mut successors = Vec::new();
-    for (
-        declaration,
-        Firing {
+    let mut steps = Vec::new();
+    for rule in (0..count).filter(|&it| is_selected(it)) {
+        for Firing {
             arguments, effect, ..
-        },
-    ) in fire_declarations(interpreter, state, is_selected)
-    {
-        match effect {
-            Effect::Fired(next) if state.is_none_or(|it| !interpreter.is_stuttering(it, &next)) => {
-                successors.push((
-                    PathStep {
-                        declaration,
-                        arguments,
-                    },
-                    next,
-                ));
-            }
-            Effect::Failed(_) => return None,
-            _ => {}
+        } in interpreter.fire_declaration(rule, &[], state)
+        {
+            let next = match effect {
+                Effect::Disabled => continue,
+                Effect::Failed(error) if error.is_limit => return None,
+                Effect::Fired(next) => Some(next),
+                _ => None,
+            };
+            let successor = next.as_ref().map(|it| describe_state(interpreter, it));
+            let is_stuttering = state
+                .zip(next.as_ref())
+                .is_some_and(|(it, next)| interpreter.is_stuttering(it, next));
+            steps.push((
+                Step {
+                    rule,
+                    arguments,
+                    successor,
+                    is_stuttering,
+                },
+                next,
+            ));
         }
     }
-    Some(successors)
+    Some(steps)
 }
 
-pub(crate) fn describe_successors<I: Interpreter>(
+pub(crate) fn list_steps<I: Interpreter>(
     interpreter: &I,
     values: Option<&[Value]>,
     is_selected: &dyn Fn(usize) -> bool,
-) -> Option<BTreeSet<State>> {
+) -> Option<Vec<Step>> {
     let state = values.map_or(Some(None), |it| interpreter.create_state(it).map(Some))?;
-    let successors = list_successors(interpreter, state.as_ref(), is_selected)?;
-    Some(BTreeSet::from_iter(
-        successors
-            .iter()
-            .map(|(_, it)| describe_state(interpreter, it)),
-    ))
+    let steps = fire_rules(interpreter, state.as_ref(), is_selected)?;
+    Some(steps.into_iter().map(|(step, _)| step).collect())
 }
 
 pub(crate) fn trace_states<I: Interpreter>(
@@ -146,11 +154,15 @@ pub(crate) fn trace_states<I: Interpreter>(
 ) -> Option<Vec<TraceStep>> {
     let mut path = Path::default();
     for values in states {
-        let expected = interpreter.create_state(values)?;
-        let successors = list_successors(interpreter, path.states.last(), |_| true)?;
-        let (step, state) = successors.into_iter().find(|(_, it)| *it == expected)?;
-        path.steps.push(step);
-        path.states.push(state);
+        let steps = fire_rules(interpreter, path.states.last(), |_| true)?;
+        let (step, state) = steps
+            .into_iter()
+            .find(|(it, _)| it.successor.as_ref() == Some(values))?;
+        path.steps.push(PathStep {
+            declaration: step.rule,
+            arguments: step.arguments,
+        });
+        path.states.extend(state);
     }
     path.create_trace(interpreter)
 }
@@ -163,29 +175,26 @@ enum StepComparison {
     Unknown,
 }
 
-/// `successors` holds the rule and the result of each step of the original from `state`.
-fn compare_steps(
-    variant: &Variant,
-    state: Option<&[Value]>,
-    successors: &[(usize, State)],
-) -> StepComparison {
+/// `steps` are those of the original from `state`.
+fn compare_steps(variant: &Variant, state: Option<&[Value]>, steps: &[Step]) -> StepComparison {
     let is_changed = |rule: usize| state.is_none() || variant.rules.contains(&rule);
-    let Some(others) = variant.oracle.list_successors(state, &is_changed) else {
+    let Some(others) = variant.oracle.list_steps(state, &is_changed) else {
         return StepComparison::Unknown;
     };
-    let is_original = |next: &State| successors.iter().any(|(_, it)| it == next);
-    let is_kept = |next: &State| {
-        others.contains(next)
-            || (successors.iter()).any(|(rule, it)| !is_changed(*rule) && it == next)
-    };
-    let added = others.iter().find(|it| !is_original(it)).cloned();
-    let lost = || {
-        successors
-            .iter()
-            .find(|(rule, it)| is_changed(*rule) && !is_kept(it))
-    };
-    (added.map(StepComparison::Added))
-        .or_else(|| lost().map(|(_, next)| StepComparison::Lost(next.clone())))
+    let all_others = others
+        .iter()
+        .chain(steps.iter().filter(|it| !is_changed(it.rule)));
+    let added = (others.iter()).find(|other| {
+        other.changes_state() && steps.iter().all(|it| it.successor != other.successor)
+    });
+    let lost = steps.iter().find(|step| {
+        is_changed(step.rule)
+            && step.changes_state()
+            && all_others.clone().all(|it| it.successor != step.successor)
+    });
+    let get_successor = |step: Option<&Step>| step?.successor.clone();
+    (get_successor(added).map(StepComparison::Added))
+        .or(get_successor(lost).map(StepComparison::Lost))
         .unwrap_or(StepComparison::Equal)
 }
 
@@ -205,13 +214,12 @@ pub(crate) fn compare_variants<I: Interpreter>(
         let end = tree.len().min(start + CHUNK_LENGTH);
         let expand_state = |index: usize| {
             let state = tree.get_index(index)?.0.as_ref();
-            let successors = list_successors(interpreter, state, |_| true)?;
+            let (steps, successors): (Vec<_>, Vec<_>) = fire_rules(interpreter, state, |_| true)?
+                .into_iter()
+                .unzip();
             let values = state.map(|it| describe_state(interpreter, it));
-            let described = (successors.iter())
-                .map(|(step, next)| (step.declaration, describe_state(interpreter, next)));
-            let described = Vec::from_iter(described);
             let compare =
-                |&index: &usize| compare_steps(&variants[index], values.as_deref(), &described);
+                |&index: &usize| compare_steps(&variants[index], values.as_deref(), &steps);
             Some((Vec::from_iter(open_indexes.iter().map(compare)), successors))
         };
         let Some(expansions): Option<Vec<_>> =
@@ -255,7 +263,7 @@ pub(crate) fn compare_variants<I: Interpreter>(
             }
         });
         for (index, (_, successors)) in (start..).zip(expansions) {
-            for (_, next) in successors {
+            for next in successors.into_iter().flatten() {
                 tree.entry(Some(next)).or_insert(index);
             }
         }

@@ -2,6 +2,7 @@
 //! languages: values, schedules, replay and the validation of logs.
 
 mod catalog;
+mod conformance;
 mod diagnostic;
 mod difference;
 mod doubt;
@@ -19,8 +20,9 @@ mod value;
 mod value_text;
 mod violation;
 
+pub use conformance::*;
 pub use diagnostic::*;
-pub use difference::{Comparison, ComparisonLimit, Difference, Variant};
+pub use difference::{Comparison, ComparisonLimit, Difference, Step, Variant};
 pub use doubt::{Doubt, DoubtName};
 pub use fields::{Selector, format_path};
 pub use inspection::StateFacts;

@@ -1,14 +1,14 @@
 //! The operations on a reference interpreter, with its state type erased.
 
-use std::collections::BTreeSet;
 use std::io::Read;
 
 use fleetcheck_model::CancellationToken;
 
 use crate::replay::{self, ReplayOptions, ReplayReport, SearchStep, Target};
 use crate::{
-    Comparison, Fairness, Interpreter, Property, Schedule, StateFacts, TraceStep, ValidationError,
-    ValidationOptions, ValidationReport, Value, Variant, difference, inspection, validate,
+    Comparison, Exchange, Fairness, Interpreter, Property, Schedule, StateFacts, Step, TestContext,
+    TestOutcome, TestStep, TraceStep, ValidationError, ValidationOptions, ValidationReport, Value,
+    Variant, conformance, difference, inspection, validate,
 };
 
 /// Implemented by every [`Interpreter`].
@@ -39,13 +39,21 @@ pub trait Oracle: Send + Sync {
         checks_liveness: bool,
     ) -> Result<Option<StateFacts>, String>;
 
-    /// Returns the other states that the selected rules lead to from `values` or, without those, the selected start
-    /// states. Returns `None` if an evaluation fails.
-    fn list_successors(
+    /// Lists the steps of the selected rules from `values` or, without those, of the selected start states. Returns
+    /// `None` at a limit.
+    fn list_steps(
         &self,
         values: Option<&[Value]>,
         is_selected: &dyn Fn(usize) -> bool,
-    ) -> Option<BTreeSet<Vec<Value>>>;
+    ) -> Option<Vec<Step>>;
+
+    /// Runs `steps` on an implementation, until it diverges from this model. The error describes invalid input or an invalid reply.
+    fn run_test(
+        &self,
+        steps: &[TestStep],
+        context: &TestContext,
+        exchange: Exchange,
+    ) -> Result<TestOutcome, String>;
 
     /// Returns a trace through `states`, unless they are no behaviour.
     fn trace_states(&self, states: &[Vec<Value>]) -> Option<Vec<TraceStep>>;
@@ -100,12 +108,21 @@ impl<I: Interpreter> Oracle for I {
         Ok(inspection::inspect_state(self, &state, checks_liveness))
     }
 
-    fn list_successors(
+    fn list_steps(
         &self,
         values: Option<&[Value]>,
         is_selected: &dyn Fn(usize) -> bool,
-    ) -> Option<BTreeSet<Vec<Value>>> {
-        difference::describe_successors(self, values, is_selected)
+    ) -> Option<Vec<Step>> {
+        difference::list_steps(self, values, is_selected)
+    }
+
+    fn run_test(
+        &self,
+        steps: &[TestStep],
+        context: &TestContext,
+        exchange: Exchange,
+    ) -> Result<TestOutcome, String> {
+        conformance::execution::run_test(self, steps, context, exchange)
     }
 
     fn trace_states(&self, states: &[Vec<Value>]) -> Option<Vec<TraceStep>> {

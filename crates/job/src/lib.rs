@@ -6,6 +6,7 @@
 mod comparison;
 mod compilation;
 mod conclusion;
+mod conformance;
 mod execution;
 mod job;
 mod mutation;
@@ -15,14 +16,17 @@ mod resources;
 mod side_searches;
 
 pub use conclusion::simulation::SimulationSummary;
+pub use conformance::TestedModel;
 pub use execution::Execution;
 pub use fleetcheck_frontend::escape_controls;
 pub use fleetcheck_frontend::{
-    Binding, Candidate, Change, Comparison, ComparisonLimit, Difference, Doubt, DoubtName,
-    ElementChanges, Environment, Explanation, Itf, JavaOperator, Mutation, MutationKind,
-    MutationList, PropertyKind, ReplayReport, ReplayStatus, RuleGroup, Schedule, Selector,
-    SourceError, SourceFile, TraceStep, ValidationError, ValidationOptions, ValidationReport,
-    ValidationStatus, Value, Violation, list_states,
+    Binding, Candidate, Change, Comparison, ComparisonLimit, Difference, Divergence,
+    DivergenceKind, Doubt, DoubtName, ElementChanges, Environment, ExecutedStep, Explanation,
+    GenerationOptions, Itf, JavaOperator, MutantRole, Mutation, MutationKind, MutationList,
+    PlannedStep, PropertyKind, ReplayReport, ReplayStatus, RuleGroup, Schedule, Selector,
+    SourceError, SourceFile, StepStatus, TestOutcome, TestStep, TraceStep, ValidationError,
+    ValidationOptions, ValidationReport, ValidationStatus, Value, Violation, list_states,
+    shrink_test,
 };
 pub use fleetcheck_model::CancellationToken;
 pub use fleetcheck_simulation::{DEFAULT_MAX_DEPTH, WalkOptions, WalkStrategy};

@@ -9,9 +9,8 @@ use postgres::{Client, NoTls};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::json;
 
-use crate::database::{SCHEMA, commit_step, query_integer};
+use crate::database::{INITIAL_ROWS, SCHEMA, query_integer, queue_deposit};
 
 const WORKER_COUNT: usize = 3;
 const MIN_ROUND_COUNT: usize = 10;
@@ -29,8 +28,7 @@ impl Drop for WorkerProcess {
     }
 }
 
-struct Supervisor<'a> {
-    connection_string: &'a str,
+struct Supervisor {
     client: Client,
     workers: [Option<WorkerProcess>; WORKER_COUNT],
 }
@@ -39,11 +37,11 @@ struct Supervisor<'a> {
 /// has lost the lease. Ends once some pause has fallen between a read and its commit.
 pub fn run_supervisor(connection_string: &str) -> Result<()> {
     let mut supervisor = Supervisor {
-        connection_string,
         client: Client::connect(connection_string, NoTls)?,
         workers: Default::default(),
     };
     supervisor.client.batch_execute(SCHEMA)?;
+    supervisor.client.batch_execute(INITIAL_ROWS)?;
     let mut generator = StdRng::seed_from_u64(1);
     let (mut round_count, mut has_stale_commit) = (0, false);
     while round_count < MIN_ROUND_COUNT || !has_stale_commit {
@@ -79,14 +77,12 @@ pub fn run_supervisor(connection_string: &str) -> Result<()> {
     Ok(())
 }
 
-impl Supervisor<'_> {
+impl Supervisor {
     fn queue_deposits(&mut self, count: usize) -> Result<()> {
         for _ in 0..count {
-            let mut transaction = self.client.transaction()?;
-            let insert = "INSERT INTO deposits SELECT count(*) FROM deposits RETURNING id";
-            let deposit = query_integer(&mut transaction, insert)?;
-            let line = json!({"rule": "client queues deposit", "parameters": {"d": deposit}});
-            commit_step(transaction, &line)?;
+            let deposit =
+                query_integer(&mut self.client, "SELECT count(*)::integer FROM deposits")?;
+            queue_deposit(&mut self.client, deposit.unwrap_or_default())?;
         }
         Ok(())
     }
@@ -138,14 +134,10 @@ impl Supervisor<'_> {
                     .as_mut()
                     .is_none_or(|process| !matches!(process.0.try_wait(), Ok(None)))
                 {
-                    let arguments = [
-                        "--database",
-                        self.connection_string,
-                        "worker",
-                        &id.to_string(),
-                    ];
+                    // The options precede the subcommand.
                     let child = Command::new(std::env::current_exe()?)
-                        .args(arguments)
+                        .args(std::env::args().skip(1).take_while(|it| it != "supervise"))
+                        .args(["worker", &id.to_string()])
                         .spawn()?;
                     *worker = Some(WorkerProcess(child));
                 }

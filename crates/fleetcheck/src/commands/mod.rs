@@ -16,6 +16,7 @@ mod report;
 mod runs;
 mod simulate;
 mod suite;
+mod test;
 mod token;
 mod translate;
 mod validate;
@@ -59,6 +60,8 @@ pub enum Command {
     Replay(replay::ReplayArguments),
     /// Check that the log of a real system is a behaviour of a model
     Validate(validate::ValidateArguments),
+    /// Test an implementation against a model, through an adapter
+    Test(Box<test::TestArguments>),
     /// Check many models against their expected verdicts
     Suite(suite::SuiteArguments),
     /// Print a saved run, or export its HTML report, schedule or trace
@@ -106,6 +109,7 @@ pub fn run_command(command: Command) -> Result<ExitStatus> {
         Command::Check(arguments) => check::run_check(&arguments),
         Command::Simulate(arguments) => simulate::run_simulate(&arguments),
         Command::Mutate(arguments) => mutate::run_mutate(&arguments),
+        Command::Test(arguments) => test::run_test(&arguments),
         Command::Validate(arguments) => validate::run_validate(&arguments),
         Command::Replay(arguments) => replay::run_replay(&arguments),
         Command::Suite(arguments) => suite::run_suite(&arguments),

@@ -119,7 +119,11 @@ pub fn run_mutate(arguments: &MutateArguments) -> Result<ExitStatus> {
         .into_iter()
         .partition(|it| it.kind == MutationKind::Premise);
     campaign.compare_mutants(&mut mutants)?;
-    let properties_without_kills = campaign.list_idle_properties(&mutants)?;
+    // A property may well kill one of the mutants that a filter omits.
+    let properties_without_kills = match arguments.filter {
+        Some(_) => Vec::new(),
+        None => campaign.list_idle_properties(&mutants)?,
+    };
     let is_complete = stop.get_reason().is_none();
     let mut report = MutationReport {
         model_file: spec.file_name.clone(),

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use fleetcheck_engine::{DeadlockMode, MemoryPool};
 use fleetcheck_job::{
-    CancellationToken, ReplayLimits, ReplayReport, ReplayStatus, Schedule, SourceFile,
+    CancellationToken, ReplayLimits, ReplayReport, ReplayStatus, RunSpec, Schedule, SourceFile,
     get_default_memory_limit, replay_schedule,
 };
 
@@ -67,17 +67,7 @@ pub fn run_replay(arguments: &ReplayArguments) -> Result<ExitStatus> {
         print_value(&report, arguments.json, |report| format_report(report, ""))?;
         return Ok(ExitStatus::Incomplete);
     };
-    let saved_config = schedule.config.as_ref().map(|lines| SourceFile {
-        name: format!(
-            "the configuration in {} (--config replaces it)",
-            arguments.schedule.display()
-        ),
-        text: lines.join("\n"),
-    });
-    let mut spec = arguments.model.create_spec_with_config(saved_config)?;
-    // An edited model may name variables that the schedule lacks.
-    spec.constants.clone_from(&schedule.constants);
-    spec.read_environment()?;
+    let mut spec = create_schedule_spec(&arguments.model, &arguments.schedule, &schedule)?;
     spec.options.allow = arguments.allow.parse_names()?;
     spec.options.deadlock = arguments.deadlock;
     spec.options.skip_liveness = arguments.skip_liveness;
@@ -114,8 +104,28 @@ pub fn run_replay(arguments: &ReplayArguments) -> Result<ExitStatus> {
     })
 }
 
+/// Reads `model` with the configuration and the constants of `schedule`, which is the file at `path`.
+pub(super) fn create_schedule_spec(
+    model: &ModelArguments,
+    path: &Path,
+    schedule: &Schedule,
+) -> Result<RunSpec> {
+    let saved_config = schedule.config.as_ref().map(|lines| SourceFile {
+        name: format!(
+            "the configuration in {} (--config replaces it)",
+            path.display()
+        ),
+        text: lines.join("\n"),
+    });
+    let mut spec = model.create_spec_with_config(saved_config)?;
+    // An edited model may name variables that the schedule lacks.
+    spec.constants.clone_from(&schedule.constants);
+    spec.read_environment()?;
+    Ok(spec)
+}
+
 /// Returns `None` if the schedule needs more than `memory_limit` bytes.
-fn load_schedule(path: &Path, memory_limit: u64) -> Result<Option<Schedule>> {
+pub(super) fn load_schedule(path: &Path, memory_limit: u64) -> Result<Option<Schedule>> {
     let Some(text) = read_schedule_file(path, memory_limit)? else {
         return Ok(None);
     };

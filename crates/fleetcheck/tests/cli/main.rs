@@ -11,6 +11,7 @@ mod cluster_file;
 mod compatibility;
 mod concurrent_runs;
 mod confirmation;
+mod conformance;
 mod constants;
 mod counterexamples;
 mod dashboard;

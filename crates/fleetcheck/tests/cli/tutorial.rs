@@ -9,11 +9,13 @@
 
 use pulldown_cmark::{CodeBlockKind, Event, Parser, Tag};
 
+use crate::conformance::create_lease_sandbox;
 use crate::support::{Sandbox, assert_contains};
 
 const README: &str = include_str!("../../../../README.md");
 const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
 const TLA_TUTORIAL: &str = include_str!("../../../../docs/tutorial-tla.md");
+const SERVICE_TUTORIAL: &str = include_str!("../../../../docs/tutorial-service.md");
 
 /// Returns the info string and the text of each fenced code block.
 fn extract_code_blocks(markdown: &str) -> Vec<(String, String)> {
@@ -63,8 +65,7 @@ fn apply_hunk(text: &str, hunk: &str) -> String {
     text.replace(&old, &new)
 }
 
-fn follow_tutorial(markdown: &str) -> Sandbox {
-    let sandbox = Sandbox::new("");
+fn follow_tutorial(markdown: &str, sandbox: Sandbox) -> Sandbox {
     for (info, block) in extract_code_blocks(markdown) {
         match info.split([' ', '=']).collect::<Vec<_>>()[..] {
             ["console"] => run_transcript(&sandbox, &block, 0),
@@ -99,13 +100,13 @@ fn the_main_job_of_the_readme_is_verified_on_a_cluster_in_both_languages() {
 
 #[test]
 fn tla_commands_and_edits_give_the_documented_output() {
-    let sandbox = follow_tutorial(TLA_TUTORIAL);
+    let sandbox = follow_tutorial(TLA_TUTORIAL, Sandbox::new(""));
     assert_contains(&sandbox.read_file("late-copy.html"), "Expire(u) ==");
 }
 
 #[test]
 fn commands_and_edits_give_the_documented_output() {
-    let sandbox = follow_tutorial(TUTORIAL);
+    let sandbox = follow_tutorial(TUTORIAL, Sandbox::new(""));
     assert_contains(
         &sandbox.read_file("late-copy.html"),
         "receiver expires record",
@@ -114,4 +115,11 @@ fn commands_and_edits_give_the_documented_output() {
         &sandbox.read_file("junit.xml"),
         "expiry after the last copy is safe",
     );
+}
+
+#[test]
+#[ignore = "needs Python"]
+fn service_commands_and_edits_give_the_documented_output() {
+    let sandbox = follow_tutorial(SERVICE_TUTORIAL, create_lease_sandbox());
+    assert_contains(&sandbox.read_file("release.ndjson"), "Release");
 }

@@ -11,7 +11,7 @@ use crate::{Firing, Interpreter, Notation, Outline, Selector, Value, format_path
 
 const PARTIAL_OBJECT_ADVICE: &str = r#"if the object is partial on purpose, add "...": "..." to it, or give --allow partial-object"#;
 
-pub(super) struct Event<'a> {
+pub(crate) struct Event<'a> {
     /// Whether all `actions` are start states, with which a new behaviour begins.
     pub is_start: bool,
     has_rule_name: bool,
@@ -23,11 +23,11 @@ pub(super) struct Event<'a> {
 }
 
 /// The value after the step, at `path` within `variable`.
-pub(super) struct Field<'a> {
+pub(crate) struct Field<'a> {
     pub variable: usize,
     pub path: &'a str,
     /// Its key is the variable's name and `path`.
-    pub pattern: Pattern<'a>,
+    pub(super) pattern: Pattern<'a>,
 }
 
 impl PartialEq for Field<'_> {
@@ -47,7 +47,7 @@ struct Action<'a> {
 }
 
 /// The names that a log may use.
-pub(super) struct Names<'m> {
+pub(crate) struct Names<'m> {
     outline: &'m Outline,
     catalogs: Catalogs<'m>,
     enclosing_actions: Catalog<'m>,
@@ -59,7 +59,12 @@ pub(super) struct Names<'m> {
 }
 
 impl<'m> Names<'m> {
-    pub fn new(interpreter: &'m impl Interpreter, allows_partial_objects: bool) -> Self {
+    /// Messages call the origin of the lines `source_name`.
+    pub fn new(
+        interpreter: &'m impl Interpreter,
+        allows_partial_objects: bool,
+        source_name: &'static str,
+    ) -> Self {
         let outline = interpreter.get_outline();
         let mut declarations = FxHashMap::<_, [Vec<usize>; 2]>::default();
         let actions = outline.rules.iter().chain(&outline.enclosing_actions);
@@ -88,6 +93,7 @@ impl<'m> Names<'m> {
             match_options: MatchOptions {
                 notation: outline.notation,
                 allows_partial_objects,
+                source_name,
             },
         }
     }
@@ -128,7 +134,10 @@ impl<'m> Names<'m> {
     }
 
     /// Returns `None` for a line that says nothing about the model.
-    pub fn resolve_line<'a>(&'a self, line: &'a Line<'a>) -> Result<Option<Event<'a>>, String> {
+    pub(super) fn resolve_line<'a>(
+        &'a self,
+        line: &'a Line<'a>,
+    ) -> Result<Option<Event<'a>>, String> {
         self.check_similar_keys(line)?;
         let (parameters, state) = (
             get_entries("parameters", &line.parameters)?,
@@ -163,6 +172,24 @@ impl<'m> Names<'m> {
             fields: self.resolve_fields(state)?,
             match_options: self.match_options,
         }))
+    }
+
+    /// Calls `visit` with the event of the object `line`.
+    pub fn resolve_json<T>(
+        &self,
+        line: &serde_json::Value,
+        visit: impl FnOnce(&Event) -> T,
+    ) -> Result<T, String> {
+        let text = line.to_string();
+        let line: Line = serde_json::from_str(&text).map_err(|error| error.to_string())?;
+        Ok(visit(&self.resolve_line(&line)?.unwrap_or(Event {
+            is_start: false,
+            has_rule_name: false,
+            actions: Vec::new(),
+            may_stutter: true,
+            fields: Vec::new(),
+            match_options: self.match_options,
+        })))
     }
 
     fn resolve_fields<'a>(
@@ -404,15 +431,15 @@ fn compare_fields<I: Interpreter>(
             &std::iter::once(root).chain(selectors).collect_vec(),
             outline.notation,
         );
-        let actual = mismatch.actual.format_text(outline.notation);
+        let (actual, source_name) = (mismatch.actual.format_text(outline.notation), options.source_name);
         Some((
             index,
             match mismatch.expected {
                 Expectation::Pattern(expected) => {
-                    format!("{field} is {actual} in the model, but {expected} in the log")
+                    format!("{field} is {actual} in the model, but {expected} in {source_name}")
                 }
                 Expectation::Absence => {
-                    format!("{field} is {actual} in the model, but missing in the log; {PARTIAL_OBJECT_ADVICE}")
+                    format!("{field} is {actual} in the model, but missing in {source_name}; {PARTIAL_OBJECT_ADVICE}")
                 }
                 Expectation::Component(name) => {
                     format!("{field} has no component {name:?} in the model")

@@ -21,7 +21,7 @@ use serde::Serialize;
 
 use crate::{Binding, Interpreter};
 use batch::{EventBatch, create_chunks};
-use event::Names;
+pub(crate) use event::{Event, Names};
 use lines::{LineReader, ParsedLine};
 use monitor::Monitor;
 use prediction::Predictor;
@@ -109,7 +109,7 @@ pub(crate) fn validate_log(
     options: &ValidationOptions,
     stop: &CancellationToken,
 ) -> Result<ValidationReport, ValidationError> {
-    let names = Names::new(interpreter, options.allows_partial_objects);
+    let names = Names::new(interpreter, options.allows_partial_objects, "the log");
     let mut monitor = Monitor::new(interpreter, options, list_unlogged_rules(&names, options)?);
     let mut report = ValidationReport {
         outcome: ValidationStatus::Accepted,

@@ -25,6 +25,7 @@ pub(super) struct MatchOptions {
     pub notation: Notation,
     /// Every object counts as marked partial.
     pub allows_partial_objects: bool,
+    pub source_name: &'static str,
 }
 
 type Comparison<'a> = Result<(), Box<Mismatch<'a>>>;

@@ -137,7 +137,10 @@ pub fn validate_log(
 }
 
 /// Loads the model of `spec`, and refuses one that a check refuses.
-fn load_valid_model(spec: &RunSpec, stop: &CancellationToken) -> Result<LoadedModel, JobError> {
+pub(crate) fn load_valid_model(
+    spec: &RunSpec,
+    stop: &CancellationToken,
+) -> Result<LoadedModel, JobError> {
     let load_model = || {
         let model = LoadedModel::load(spec, stop)?;
         model.get_source().check_preconditions(stop)?;

@@ -151,4 +151,7 @@ Spec ==
 
 Abstract == INSTANCE ExactlyOnce
 IsExactlyOnce == Abstract!Spec
+
+\* Rows with equal serial numbers would let the receiver hide a doubled commit.
+CommitIsCounted == \A u \in Updates : (rowCount[u] > 0) = (u \in submitted \ queue)
 =============================================================================

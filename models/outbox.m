@@ -491,4 +491,13 @@ ruleset u: UpdateId do
 
   liveness "update is eventually delivered"
     updates[u].status = Queued leadsto delivery_count[u] = 1;
+
+  -- Without this, "update is never committed twice" would hold if nothing counted the commits.
+  invariant "commit is counted"
+    (commit_count[u] > 0) = (updates[u].status = Committed);
+end;
+
+ruleset p: Process do
+  invariant "only a holder relays"
+    !isundefined(relays[p].phase) -> !isundefined(workers[p].wave.token);
 end;

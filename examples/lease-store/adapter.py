@@ -16,7 +16,7 @@ def run_step(rule: str, worker: str) -> bool:
     elif rule == "Read" and worker in tokens:
         snapshots[worker] = store.read_row()[1]
     elif rule == "Commit" and worker in snapshots:
-        if not store.write_counter(snapshots[worker] + 1, tokens[worker]):
+        if not store.write_counter(snapshots[worker] + 1, tokens.get(worker, 0)):
             return False
         del snapshots[worker]
     else:

@@ -44,3 +44,8 @@ that have killed nothing, until a pass finds no new one. Turning a property off 
 
 Most mutants of any model fail within a few levels, and the unbounded ones never end. So all start side by side on one thread each. Only for a model that takes over 2 s do the unfinished ones run again, alone.
 A limit in states would be repeatable, but on sets the count says little about the cost.
+
+## The stock models
+
+With one update, `outbox.m` has about 240 mutants. Each of its ten defect switches is a killed one. Most survivors remove a fault, tidy up volatile state or weaken fairness. Two were holes:
+nothing required that a commit is counted, on which "never committed twice" rests, or that a process stops relaying with its lease. `Outbox.tla` had the first hole too. Each now has an invariant.

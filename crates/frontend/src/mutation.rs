@@ -29,6 +29,8 @@ pub struct Mutation {
     pub kind: MutationKind,
     /// An index into [`MutationList::sources`].
     pub file: usize,
+    /// 1-based, in [`MutationList::stored_sources`].
+    pub line: u32,
     /// The bytes that `replacement` replaces.
     pub range: Range<usize>,
     pub replacement: String,
@@ -41,6 +43,8 @@ pub struct Mutation {
 pub struct MutationList {
     /// The texts as the front end has read them.
     pub sources: Vec<SourceFile>,
+    /// The same, without a generated PlusCal translation.
+    pub stored_sources: Vec<SourceFile>,
     /// In source order.
     pub mutations: Vec<Mutation>,
 }
@@ -59,17 +63,15 @@ impl MutationList {
         }
         edits.sort_keys();
         let mutations = edits.into_values().collect();
-        Self { sources, mutations }
+        Self {
+            stored_sources: sources.clone(),
+            sources,
+            mutations,
+        }
     }
 
     pub fn get_original_text(&self, mutation: &Mutation) -> &str {
         &self.sources[mutation.file].text[mutation.range.clone()]
-    }
-
-    /// 1-based.
-    pub fn get_line_number(&self, mutation: &Mutation) -> usize {
-        let before = &self.sources[mutation.file].text[..mutation.range.start];
-        before.matches('\n').count() + 1
     }
 
     /// Returns the files that `mutations` change. Their ranges must not overlap.

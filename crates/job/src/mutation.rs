@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use fleetcheck_frontend::{Comparison, ComparisonLimit, Mutation, MutationList, Variant};
+use fleetcheck_frontend::{
+    Comparison, ComparisonLimit, DoubtName, Mutation, MutationList, Variant,
+};
 use fleetcheck_model::CancellationToken;
 use rayon::prelude::*;
 
@@ -29,6 +31,8 @@ impl RunSpec {
     /// Returns this specification with `mutations`, which belong to `list`.
     pub fn create_mutant(&self, list: &MutationList, mutations: &[&Mutation]) -> Self {
         let mut spec = self.clone();
+        // An edit can remove the last use of an input, and an edited translation differs from its algorithm.
+        (spec.options.allow).extend([DoubtName::IneffectiveInput, DoubtName::StaleTranslation]);
         for source in list.apply_mutations(mutations) {
             let mut others = spec.config.iter_mut().chain(&mut spec.modules);
             match others.find(|it| it.name == source.name) {

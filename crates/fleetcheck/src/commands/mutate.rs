@@ -150,7 +150,7 @@ pub fn run_mutate(arguments: &MutateArguments) -> Result<ExitStatus> {
         write_file(path, &junit::format_junit(&report)?)?;
     }
     if let Some(path) = &arguments.report {
-        write_file(path, &html::render_report(&report, &list.sources))?;
+        write_file(path, &html::render_report(&report, &list.stored_sources))?;
     }
     // A mutant that was accepted as undecided may now be so only because the command was stopped.
     Ok(match report.get_exit_status() {

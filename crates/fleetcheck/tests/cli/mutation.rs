@@ -253,3 +253,36 @@ fn a_suite_pins_the_properties_and_the_dead_actions() {
         sandbox.run_command("suite suite.toml", expected_exit_code);
     }
 }
+
+#[test]
+fn an_algorithm_is_mutated_with_or_without_its_translation() {
+    let algorithm = "EXTENDS Naturals\n(* --algorithm Main { variables x = 0; {\nfirst: await x = 1;\nx := 2 } } *)\nSafe == x # 2";
+    let sandbox = create_sandbox(
+        algorithm,
+        "SPECIFICATION Spec INVARIANT Safe CHECK_DEADLOCK FALSE",
+    );
+    let untranslated = run_mutate(&sandbox, "Main.tla --kind guard", 0);
+    let mutant = find_mutant(&untranslated, "first: x = 1 -> TRUE");
+    assert_eq!(
+        (&mutant["outcome"], &mutant["line"]),
+        (&"killed".into(), &4.into())
+    );
+    sandbox.run_command("translate Main.tla", 0);
+    let translated = run_mutate(&sandbox, "Main.tla --kind guard", 0);
+    assert_eq!(list_outcomes(&untranslated), list_outcomes(&translated));
+}
+
+#[test]
+fn the_only_use_of_an_overridden_constant_is_mutated() {
+    let model = "const IS_ON: true; var x: boolean; startstate begin x := false; end; \
+                 rule \"set\" IS_ON ==> begin x := true; end; invariant \"clear\" !x;";
+    let report = run_mutate(
+        &Sandbox::new(model),
+        "model.m --const IS_ON=false --deadlock off --kind guard",
+        0,
+    );
+    assert_eq!(
+        find_mutant(&report, "set: IS_ON -> true")["outcome"],
+        "killed"
+    );
+}

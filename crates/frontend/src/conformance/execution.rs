@@ -262,9 +262,9 @@ impl<I: Interpreter> Execution<'_, I> {
     }
 
     /// Returns the state, the rule and the firing of each refusal.
-    fn iter_refusals<'p>(
-        predictions: &'p [Prediction<I::State>],
-    ) -> impl Iterator<Item = (&'p I::State, usize, &'p Firing<I::State>)> {
+    fn iter_refusals(
+        predictions: &[Prediction<I::State>],
+    ) -> impl Iterator<Item = (&I::State, usize, &Firing<I::State>)> {
         let pairs = predictions
             .iter()
             .flat_map(|it| it.state.iter().cartesian_product(&it.firings));

@@ -116,6 +116,7 @@ impl Mutator<'_> {
         self.mutations.push(Mutation {
             kind,
             file: 0,
+            line: span.line,
             range: span.start as usize..span.end as usize,
             replacement: replacement.into(),
             declaration: self.declaration.clone(),

@@ -68,7 +68,13 @@ impl CheckedSpecification {
             mutator.visit_expression(&property.formula, Role::Property);
         }
         mutator.disable_properties();
-        MutationList::new(specification.sources.clone(), mutator.mutations)
+        let files = 0..specification.sources.len();
+        MutationList {
+            stored_sources: files
+                .map(|it| specification.get_stored_source(it))
+                .collect(),
+            ..MutationList::new(specification.sources.clone(), mutator.mutations)
+        }
     }
 }
 
@@ -113,6 +119,7 @@ impl<'a> Mutator<'a> {
             self.mutations.push(Mutation {
                 kind,
                 file: span.file as usize,
+                line: self.specification.get_line_number(span),
                 range: span.start as usize..span.end as usize,
                 replacement: replacement.into(),
                 declaration: self.declaration.to_owned(),
@@ -415,6 +422,7 @@ impl<'a> Mutator<'a> {
             self.mutations.push(Mutation {
                 kind: MutationKind::Property,
                 file: 1,
+                line: self.specification.get_line_number(name.span),
                 range: name.span.start as usize..text.len() - rest.len(),
                 replacement: String::new(),
                 declaration: name.text,

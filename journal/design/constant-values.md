@@ -67,7 +67,7 @@ A missing case now causes a false alarm at worst. A named string is never a miss
 | A constant that `ProcSet` uses, beside a string that names a definition | PlusCal processes `p1, p2` beside labels `p1, p2` |
 | A model value beside a field name, without any `DOMAIN` | Selecting a field by a model value is an evaluation error anyway |
 | One entry lists both spellings; `--const` continues a numbering | The user has seen both |
-| A model value of one or two characters that differs in case | `a` beside `"A"` |
+| A model value of one or two characters that differs in case, or one with another first letter | `a` beside `"A"`; `none` beside PlusCal's `"Done"` |
 
 The price: `Faults = {crash}` beside an unrelated `"crash"` is now a doubt, which two cases of the old test accepted. None of the 307 rows of the public corpus raises it.
 The direct analysis stays for what needs a comparison as evidence: a value of the wrong kind, and model values that differ in case. A string that `SubSeq` or `Tail` cuts out is not predicted.

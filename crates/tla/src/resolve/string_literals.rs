@@ -105,10 +105,14 @@ impl<'a> StringLiterals<'a> {
         let concatenations = (self.affixes.iter()).flat_map(|&affix| {
             (self.strings.iter()).flat_map(move |&it| [[affix, it].concat(), [it, affix].concat()])
         });
-        let is_inexact = is_string || text.len() >= MIN_INEXACT_LENGTH;
+        // With another first letter, a model value is another word, as `none` is beside `"Done"`.
+        let get_initial = |word: &str| word.chars().next().map(|it| it.to_ascii_lowercase());
+        let is_inexact = |other: &str| {
+            is_string || text.len() >= MIN_INEXACT_LENGTH && get_initial(text) == get_initial(other)
+        };
         (self.strings.iter().chain(fields).map(|&it| it.to_owned()))
             .chain(concatenations)
-            .filter(|it| it == text || is_inexact && is_near_miss(text, it))
+            .filter(|it| it == text || is_inexact(it) && is_near_miss(text, it))
             .collect()
     }
 }

@@ -37,6 +37,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Set keys](design/set-keys.md) | Fields that no cycle changes divide a search on sets |
 | [Space policy](design/space-policy.md) | One pure function chooses flat or sets, and the width |
 | [Learned relations](design/learned-relations.md) | TLA+ reaches sets through the decision trees of its evaluator |
+| [Factored trees](design/factored-trees.md) | Each assignment has a subtree of its own, and a witness is tested only on the trees that lack it |
 | [Two layouts](design/two-layouts.md) | An open layout for the flat search, and a closed one for sets |
 
 ## Reductions

@@ -150,6 +150,6 @@ The first version of the Notebook rule never applied, because it tested a field 
 
 ## Left
 
-- The reads of independent assignments multiply in a handler's tree. One subtree per assignment was not tried.
+- The reads of independent assignments multiplied in a handler's tree, until [they were factored](factored-trees.md).
 - The plan matters more than the learner now: equal runs of `Wave_large` took from 3.8 s to over 25 s on one thread.
 - A fair action that is no disjunct of the next-state action keeps a specification flat. That is 26 rows of the corpus.

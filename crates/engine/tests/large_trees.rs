@@ -62,6 +62,14 @@ impl Learner for Limited<Box<dyn Learner>> {
         self.inner.learn_states(states, stop)
     }
 
+    fn is_state_known(&mut self, state: &[u64], trees: std::ops::Range<usize>) -> bool {
+        self.inner.is_state_known(state, trees)
+    }
+
+    fn explore_states(&mut self, stop: &CancellationToken) -> Result<(), LearningError> {
+        self.inner.explore_states(stop)
+    }
+
     fn export_trees(&mut self, stop: &CancellationToken) -> DecisionTrees {
         self.inner.export_trees(stop)
     }

@@ -53,6 +53,11 @@ pub enum DecisionTree {
     /// A test, then the subtrees for when it misses, hits, and exits with [`Exit::Error`]. It
     /// *hits* if it reaches a step without an exit, or exits with [`Exit::Refuted`].
     Condition([SharedTree; 4]),
+    /// A nested tree, then the subtrees for when it has no exit, and when it has one. Each step of the former also
+    /// makes the [`Self::Writes`] that the nested tree reaches, whose fields differ from its own and from each other's.
+    Assignment([SharedTree; 3]),
+    /// Like [`Self::Step`], within the nested tree of an [`Self::Assignment`].
+    Writes(Vec<(u32, u32)>),
 }
 
 /// A tree that is compared by its address. A learner gives equal trees one address, also in later exports.
@@ -106,13 +111,19 @@ pub trait Learner: Send {
     /// Returns the number of codes of each field.
     fn list_code_counts(&self) -> Vec<u32>;
 
-    /// Makes all trees known on the concatenated `states`, and on some states near them. Returns
-    /// whether a tree or the reached codes have grown.
+    /// Makes all trees known on the concatenated `states`. Returns whether a tree or the reached codes have grown.
     fn learn_states(
         &mut self,
         states: &[u64],
         stop: &CancellationToken,
     ) -> Result<bool, LearningError>;
+
+    /// Whether `state` has only reached codes, and `trees` are known on it, as are the checks of the successors
+    /// that they give. The trees are numbered in the order of the lists of [`DecisionTrees`].
+    fn is_state_known(&mut self, state: &[u64], trees: Range<usize>) -> bool;
+
+    /// Learns descendants of the states that have taught something, which saves later calls.
+    fn explore_states(&mut self, stop: &CancellationToken) -> Result<(), LearningError>;
 
     /// Also evaluates the rules on other combinations of the codes that have occurred. That is slow,
     /// but saves later calls. The trees may lose what they knew.

@@ -10,6 +10,8 @@ pub enum PlantedFault {
     LeakedItems,
     /// The variables that a node reads omit those of a subscript.
     IncompleteMask,
+    /// An action continues after its factored assignment has failed.
+    IgnoredAssignmentFailure,
 }
 
 #[cfg(feature = "planted-faults")]

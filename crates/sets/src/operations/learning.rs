@@ -12,8 +12,8 @@ use super::saturation::saturate_set;
 use super::selection::select_states;
 use crate::{Predicate, RuleSelection, SetId, SetResult};
 
-/// Unknown states are drawn in batches of this many, until one teaches nothing.
-const WITNESS_COUNT: usize = 64;
+/// The unknown states of a group are drawn until this many in a row teach nothing.
+const QUIET_WITNESS_COUNT: usize = 256;
 /// Converts the time of learning, so that the work limit of a probe covers it.
 const WORK_PER_SECOND: f64 = 5e5;
 
@@ -43,14 +43,18 @@ fn extend_model(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult<bool
         }
         let start = Instant::now();
         let mut random = fastrand::Rng::with_seed(scope.local.get_work());
-        for &unknown in &unknown_sets {
-            // A probe cannot afford more than one batch.
-            while session.learn_states(
-                &draw_states(scope, labels, unknown, WITNESS_COUNT, &mut random),
-                &scope.tables.stop,
-            )? && !is_probe
-            {}
+        for &(group, unknown) in &unknown_sets {
+            let mut remaining_count = QUIET_WITNESS_COUNT;
+            while remaining_count > 0 {
+                remaining_count -= 1;
+                let state = draw_state(scope, labels, unknown, &mut random);
+                // A probe cannot afford more witnesses.
+                if session.learn_witness(&state, group, &scope.tables.stop)? && !is_probe {
+                    remaining_count = QUIET_WITNESS_COUNT;
+                }
+            }
         }
+        session.explore_states(&scope.tables.stop)?;
         // The waiting threads learn their states too, so that one version serves all.
         MutexGuard::bump(&mut session);
         let previous = scope.get_model();
@@ -62,8 +66,8 @@ fn extend_model(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult<bool
             session.complete_trees();
         }
         // The trees may have been discarded meanwhile.
-        let states = draw_states(scope, labels, unknown_sets[0], 1, &mut random);
-        session.learn_states(&states, &scope.tables.stop)?;
+        let state = draw_state(scope, labels, unknown_sets[0].1, &mut random);
+        session.learn_states(&state, &scope.tables.stop)?;
         learning.publish_version(&mut session, &previous)?;
         adopt_latest_version(scope);
         assert_ne!(
@@ -77,8 +81,12 @@ fn extend_model(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult<bool
     }
 }
 
-/// Returns the non-empty subsets of `set` that the groups of [`Predicate::Unknown`] select.
-fn select_unknown_states(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult<Vec<SetId>> {
+/// Returns each group of [`Predicate::Unknown`] that selects some states of `set`, with those.
+fn select_unknown_states(
+    scope: &mut Scope,
+    labels: &[u32],
+    set: SetId,
+) -> SetResult<Vec<(usize, SetId)>> {
     let (model, mut subsets) = (scope.get_model(), Vec::new());
     for group in model
         .get_unknown_groups()
@@ -86,9 +94,9 @@ fn select_unknown_states(scope: &mut Scope, labels: &[u32], set: SetId) -> SetRe
         .positions(|it| !it.is_empty())
     {
         let events = get_lower_events(scope, Source::Disjuncts(Predicate::Unknown(group)), labels);
-        subsets.push(select_states(scope, events, set, false)?);
+        subsets.push((group, select_states(scope, events, set, false)?));
     }
-    subsets.retain(|subset| !subset.is_empty());
+    subsets.retain(|subset| !subset.1.is_empty());
     Ok(subsets)
 }
 
@@ -124,28 +132,23 @@ pub fn close_set(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult {
     }
 }
 
-/// Returns `state_count` concatenated random states of the non-empty `set`.
-fn draw_states(
-    scope: &mut Scope,
+/// Returns a random state of the non-empty `set`.
+fn draw_state(
+    scope: &Scope,
     labels: &[u32],
-    set: SetId,
-    state_count: usize,
+    mut set: SetId,
     random: &mut fastrand::Rng,
 ) -> Vec<u64> {
     let tables = scope.tables;
-    let mut states = vec![0; state_count * tables.model.word_count];
-    for state in states.chunks_mut(tables.model.word_count) {
-        let mut node = set;
-        for (index, layer) in tables.layers.iter().enumerate() {
-            let label = labels.get(index).copied().unwrap_or_else(|| {
-                let (label, child) = random
-                    .choice(scope.get_edges(node))
-                    .expect("a node has an edge");
-                node = child;
-                label
-            });
-            layer.toggle_label(label, state);
-        }
+    let mut state = vec![0; tables.model.word_count];
+    for (index, layer) in tables.layers.iter().enumerate() {
+        let label = labels.get(index).copied().unwrap_or_else(|| {
+            let (label, child) =
+                (random.choice(tables.nodes.get_edges(set))).expect("a node has an edge");
+            set = child;
+            label
+        });
+        layer.toggle_label(label, &mut state);
     }
-    states
+    state
 }

@@ -7,6 +7,7 @@ use fleetcheck_tla::{Binder, Builtin, Span};
 
 use super::Evaluator;
 use super::application::{Key, apply_keys, enter_item};
+use super::assignments::factor_assignment;
 use super::asymmetries::UNNAMED_SITE;
 use super::binders::{evaluate_first_bound, test_any_binding, watch_any_element};
 use super::branches::{confirm, run_action_branches, run_branch, run_branches, test_nested};
@@ -73,7 +74,8 @@ pub fn record_step(
 ) -> Fallible<()> {
     let layout = Arc::clone(&evaluator.reader.inputs.codec.layout);
     evaluator.step.clear();
-    for (&shape, &value) in layout.roots[first_variable..].iter().zip(values) {
+    let assignments = layout.roots[first_variable..].iter().zip(values);
+    for (&shape, &value) in assignments.filter(|it| it.1.to_thunk().is_none()) {
         record_writes(
             &mut evaluator.reader,
             &layout,
@@ -269,7 +271,9 @@ fn keep_variables(
     require(old != Value::NONE || new == Value::NONE)?;
     if new == Value::NONE {
         evaluator.primed[variable] = old;
-    } else if !crate::lazy::test_equality(&mut evaluator.reader, new, old)? {
+    } else if let value = evaluator.read_primed_variable(variable)?
+        && !crate::lazy::test_equality(&mut evaluator.reader, value, old)?
+    {
         return match span.filter(|_| rest.is_exhaustive) {
             Some(span) => evaluator.record_mistake(Mistake::ChangedVariable(span, variable)),
             None => Ok(()),
@@ -309,6 +313,15 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
             find_primed_variable(evaluator, &operands[0], &evaluator.registers)
             && evaluator.primed[variable] == Value::NONE =>
         {
+            let resume = |it: &mut Evaluator, value| assign_variable(it, variable, value, rest);
+            // Only the assignments outside of conditions and compositions are writes of the step.
+            if *builtin == Builtin::Equal
+                && rest.is_exhaustive
+                && rest.kept_variables.is_empty()
+                && factor_assignment(evaluator, variable, &operands[1], &resume)?.is_some()
+            {
+                return Ok(());
+            }
             let mut value = evaluate_validated(evaluator, &operands[1])?;
             if *builtin == Builtin::Equal {
                 return assign_variable(evaluator, variable, value, rest);

@@ -42,7 +42,8 @@ pub fn select_handler(kind: &NodeKind) -> Handler {
     match kind {
         Constant(_) | Local(_) | Variable(_) => Evaluator::evaluate_lazily,
         Primed(_) => create_handler!(evaluator, &Primed(variable) => {
-            require(evaluator.primed[variable] != Value::NONE).map(|()| evaluator.primed[variable])
+            require(evaluator.primed[variable] != Value::NONE)?;
+            evaluator.read_primed_variable(variable)
         }),
         Cached(..) => create_handler!(evaluator, Cached(cell, body) => {
             evaluator.cells[*cell].unwrap_or_else(|| fill_cell(evaluator, *cell, body))
@@ -139,7 +140,10 @@ fn fill_cell(evaluator: &mut Evaluator, cell: usize, body: &Node) -> Fallible<Va
 
 fn test_change(evaluator: &mut Evaluator, variables: &[usize]) -> Fallible<bool> {
     for &variable in variables {
-        let (old, new) = (evaluator.variables[variable], evaluator.primed[variable]);
+        let (old, new) = (
+            evaluator.variables[variable],
+            evaluator.read_primed_variable(variable)?,
+        );
         require(old != Value::NONE)?;
         if new == Value::NONE || !test_equality(&mut evaluator.reader, new, old)? {
             return Ok(true);

@@ -2,6 +2,7 @@
 
 pub mod actions;
 mod application;
+mod assignments;
 mod asymmetries;
 mod binders;
 pub mod branches;
@@ -48,7 +49,7 @@ const GROWTH_INTERVAL: u64 = 1 << 12;
 pub struct Evaluator {
     pub reader: StateReader,
     pub variables: Vec<Value>,
-    /// `Value::NONE` where a variable is not assigned yet.
+    /// `Value::NONE` where a variable is not assigned yet, and a thunk where its assignment is [factored](assignments).
     pub primed: Vec<Value>,
     /// The number of evaluated nodes, a deterministic measure of time.
     pub step_count: u64,
@@ -74,6 +75,8 @@ pub struct Evaluator {
     /// By cell, the result of validating a constant set that is symbolic.
     validations: Vec<Option<Fallible<bool>>>,
     calls: calls::Calls,
+    /// Those whose placeholders may be in `primed`.
+    factored_assignments: Vec<assignments::FactoredAssignment>,
     step: StepBuilder,
     /// The innermost nested condition, which is not recorded, is true.
     has_hit: bool,
@@ -118,6 +121,7 @@ impl Evaluator {
             validations: vec![None; routines.cell_count],
             routines: Arc::new(routines),
             calls: calls::Calls::default(),
+            factored_assignments: Vec::new(),
             step: StepBuilder::default(),
             has_hit: false,
             is_aborted: false,

@@ -95,7 +95,7 @@ pub struct Exporter<'a> {
 }
 
 impl Exporter<'_> {
-    /// With `hides_exits`, the exits are unknown, except those of the tests of conditions.
+    /// With `hides_exits`, the exits are unknown, except those of the nested trees of conditions and assignments.
     /// Since its last export, the tree has grown only on the paths of `states`.
     pub fn export_tree(&mut self, cell: usize, hides_exits: bool, states: &[&[u64]]) -> SharedTree {
         let (fields, inputs) = (self.fields, self.inputs);
@@ -115,6 +115,11 @@ impl Exporter<'_> {
             TreeNode::Fault(Fault::Evaluation) => DecisionTree::Exit(Exit::Error),
             TreeNode::Fault(_) => DecisionTree::Exit(Exit::Fatal),
             TreeNode::Step(step) => DecisionTree::Step(fields.list_writes(self.forest, step)),
+            TreeNode::Writes(node) => DecisionTree::Writes(fields.list_writes(self.forest, node)),
+            TreeNode::Assignment(nested) => DecisionTree::Assignment(
+                [0, 1, 2]
+                    .map(|part| self.export_tree(nested + part, hides_exits && part > 0, states)),
+            ),
             TreeNode::Query(node, bits) => {
                 let field = fields.find_field(bits.word, bits.shift);
                 let cases = self.export_cases(

@@ -16,11 +16,11 @@ use crate::fault::{Fallible, Fault};
 use crate::layout::ShapeKind;
 use crate::memo::Stop;
 use crate::system::System;
-use crate::tasks::TaskRunner;
+use crate::tasks::{TaskRunner, Tasks};
 use novelty::Frontier;
 
-/// A call explores other states than its own until this many in a row teach nothing, or until it
-/// has done this much work, in evaluated nodes and tree traversals.
+/// An exploration ends once this many states in a row teach nothing, or after this much work, in evaluated nodes and
+/// tree traversals.
 const QUIET_STATE_COUNT: usize = 1 << 9;
 const MAX_EXPLORATION_WORK: u64 = 1 << 21;
 const MAX_FOREST_BYTES: usize = 32 << 20;
@@ -43,6 +43,17 @@ pub fn find_unlearnable_feature(system: &System) -> Option<&'static str> {
         ),
     ];
     (features.into_iter()).find_map(|(is_used, feature)| is_used.then_some(feature))
+}
+
+/// Returns the tasks of each list of [`DecisionTrees`].
+fn list_exported_tasks(tasks: &Tasks) -> [Range<usize>; 4] {
+    [
+        &tasks.rules,
+        &tasks.invariants,
+        &tasks.state_predicates,
+        &tasks.constraints,
+    ]
+    .map(Range::clone)
 }
 
 pub struct TreeLearner {
@@ -157,6 +168,40 @@ impl TreeLearner {
         result
     }
 
+    /// Returns the successors that `self.steps` give `state`.
+    fn list_successors(&self, state: &[u64]) -> Vec<Vec<u64>> {
+        let forest = self.runner.get_forest();
+        let steps = self.steps.split_inclusive(|&node| forest.is_step(node));
+        Vec::from_iter(steps.map(|nodes| {
+            let mut successor = state.to_vec();
+            (nodes.iter()).for_each(|&node| forest.get_step(node).patch_words(&mut successor));
+            successor
+        }))
+    }
+
+    /// Returns the outcome of `task` on the loaded state, if its exported tree would have one.
+    fn find_outcome(&mut self, task: usize) -> Option<Fallible<()>> {
+        match self.traverse_tree(task) {
+            Ok(()) => Some(Ok(())),
+            Err(Stop::Fault(fault)) if self.has_failed.get(task) != Some(&false) => {
+                Some(Err(fault))
+            }
+            Err(_) => None,
+        }
+    }
+
+    /// Whether the constraints are known on `successor`, and the invariants too if those exclude it.
+    fn is_successor_known(&mut self, successor: &[u64]) -> bool {
+        self.load_state(successor);
+        let tasks = &self.runner.tasks;
+        let (mut constraints, mut invariants) =
+            (tasks.constraints.clone(), tasks.invariants.clone());
+        constraints.all(|task| match self.find_outcome(task) {
+            Some(Err(Fault::Refuted)) => invariants.all(|task| self.find_outcome(task).is_some()),
+            outcome => outcome.is_some(),
+        })
+    }
+
     /// Makes all trees known on `state`. Returns the successors that a search would go on with.
     fn learn_state(&mut self, state: &[u64]) -> Vec<Vec<u64>> {
         let (tasks, mut successors) = (self.runner.tasks.clone(), Vec::new());
@@ -166,14 +211,7 @@ impl TreeLearner {
         let _ = self.test_predicates(tasks.constraints.clone());
         for rule in tasks.rules.clone() {
             if self.run_task(rule).is_ok() {
-                successors.extend(self.steps.iter().map(|&step| {
-                    let mut successor = state.to_vec();
-                    self.runner
-                        .get_forest()
-                        .get_step(step)
-                        .patch_words(&mut successor);
-                    successor
-                }));
+                successors.extend(self.list_successors(state));
             }
         }
         successors.retain(|successor| {
@@ -227,7 +265,6 @@ impl Learner for TreeLearner {
     ) -> Result<bool, LearningError> {
         self.runner.evaluator.stop = stop.clone();
         let word_count = self.runner.evaluator.reader.get_layout().word_count;
-        let work_limit = self.count_work() + MAX_EXPLORATION_WORK;
         let mut has_grown = false;
         for state in [states, &std::mem::take(&mut self.seeds)]
             .concat()
@@ -235,9 +272,29 @@ impl Learner for TreeLearner {
         {
             has_grown |= self.explore_state(state, true)?;
         }
+        Ok(has_grown)
+    }
+
+    fn is_state_known(&mut self, state: &[u64], trees: Range<usize>) -> bool {
+        let tasks = self.runner.tasks.clone();
+        let exported = list_exported_tasks(&tasks).into_iter().flatten();
+        self.reached.contains_state(&self.fields, state)
+            && exported.take(trees.end).skip(trees.start).all(|task| {
+                self.load_state(state);
+                match self.find_outcome(task) {
+                    Some(Ok(())) => {
+                        (self.list_successors(state).iter()).all(|it| self.is_successor_known(it))
+                    }
+                    outcome => outcome.is_some(),
+                }
+            })
+    }
+
+    fn explore_states(&mut self, stop: &CancellationToken) -> Result<(), LearningError> {
+        self.runner.evaluator.stop = stop.clone();
+        let work_limit = self.count_work() + MAX_EXPLORATION_WORK;
         let (mut state, mut quiet_count) = (Vec::new(), 0);
-        while has_grown
-            && quiet_count < QUIET_STATE_COUNT
+        while quiet_count < QUIET_STATE_COUNT
             && self.count_work() < work_limit
             && self.frontier.pop_states(1, &mut state) > 0
         {
@@ -247,7 +304,7 @@ impl Learner for TreeLearner {
                 quiet_count + 1
             };
         }
-        Ok(has_grown)
+        Ok(())
     }
 
     /// Without a new code, this completes only the rules that have grown since their export.
@@ -289,20 +346,14 @@ impl Learner for TreeLearner {
             interner: &mut self.interner,
             stop,
         };
-        let lists = [
-            &tasks.rules,
-            &tasks.invariants,
-            &tasks.state_predicates,
-            &tasks.constraints,
-        ];
-        let [rules, invariants, predicates, constraints] = lists.map(|list| {
+        let [rules, invariants, predicates, constraints] = list_exported_tasks(tasks).map(|list| {
             let export_task = |task: usize| {
                 let hides_exits = self.has_failed.get(task) == Some(&false);
                 let states = std::mem::take(&mut self.growth_states[task]);
                 let states = Vec::from_iter(states.chunks(word_count).filter(|_| !is_first));
                 exporter.export_tree(runner.get_root(task), hides_exits, &states)
             };
-            list.clone().map(export_task).collect()
+            list.map(export_task).collect()
         });
         DecisionTrees {
             rules,

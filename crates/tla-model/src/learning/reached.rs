@@ -17,6 +17,11 @@ impl ReachedCodes {
         }
     }
 
+    pub fn contains_state(&self, fields: &FieldTable, state: &[u64]) -> bool {
+        (self.codes.iter().zip(&fields.fields))
+            .all(|(codes, (bits, _))| codes.binary_search(&bits.read_code(state)).is_ok())
+    }
+
     /// Returns whether `state` has a new code.
     pub fn add_state(&mut self, fields: &FieldTable, state: &[u64]) -> bool {
         let mut is_novel = false;

@@ -138,6 +138,9 @@ impl Walk<'_> {
             TreeNode::Condition(test) => {
                 (test..test + 3).try_for_each(|cell| self.visit_cell(cell))
             }
+            TreeNode::Assignment(nested) => {
+                (nested..nested + 2).try_for_each(|cell| self.visit_cell(cell))
+            }
             TreeNode::Each(shape, first_cell) => (self.find_fields(shape).zip(first_cell..))
                 .try_for_each(|(field, cell)| {
                     let field = field as usize;
@@ -179,6 +182,8 @@ impl Walk<'_> {
             .collect_vec();
         cells
             .chunk_by(|left, right| left.0 == right.0)
+            // The last case stays loaded for the siblings, and the least codes rarely make an assignment overflow.
+            .rev()
             .try_for_each(|group| {
                 self.visit_case(field, group.iter().map(|it| it.1).collect(), group[0].0)
             })

@@ -38,6 +38,11 @@ pub const EACH: u32 = 9;
 pub const CONDITION: u32 = 10;
 pub const STEP: u32 = 11;
 const SUMMARY: u32 = 12;
+/// The cell of a nested tree whose leaves are [`WRITES`], then the cells for when it succeeds and when it fails.
+/// Each step after its success also makes those writes.
+pub const ASSIGNMENT: u32 = 13;
+/// Has the form of a [`STEP`].
+pub const WRITES: u32 = 14;
 pub const OCCUPANCY: u32 = 15;
 
 /// Marks the cell of a deferred query among the steps of a traversal.

@@ -1,6 +1,6 @@
 //! Extends a decision tree while the evaluator runs.
 
-use super::nodes::{EMPTY, FIRST_FAULT, UNKNOWN};
+use super::nodes::{EMPTY, FIRST_FAULT, STEP, UNKNOWN, WRITES};
 use super::{EncodedStep, Forest, Inputs, Query, StepBuilder, Stop};
 use crate::fault::{Fallible, Fault};
 
@@ -63,15 +63,39 @@ impl Recorder {
     pub fn record_step(&mut self, step: &StepBuilder) {
         match self.cursor {
             Some(cell) if self.forest.nodes[cell] != UNKNOWN => {}
-            Some(cell) => self.forest.nodes[cell] = self.forest.add_step(step),
+            Some(cell) => self.forest.nodes[cell] = self.forest.add_step(STEP, step),
             None => {
                 if self.steps.is_empty() {
                     self.scratch_forest.nodes.clear();
                 }
                 self.steps
-                    .push(self.scratch_forest.add_step(step) | SCRATCH_FLAG);
+                    .push(self.scratch_forest.add_step(STEP, step) | SCRATCH_FLAG);
             }
         }
+    }
+
+    /// Ends a path of the nested tree of an assignment.
+    pub fn record_writes(&mut self, writes: &StepBuilder) {
+        let cell = (self.cursor).filter(|&cell| self.forest.nodes[cell] == UNKNOWN);
+        if let Some(cell) = cell.filter(|_| !self.is_speculating && !writes.is_empty()) {
+            self.forest.nodes[cell] = self.forest.add_step(WRITES, writes);
+        }
+    }
+
+    /// Starts an assignment in a recorded evaluation, and returns the cell of its nested tree.
+    pub fn begin_assignment(&mut self) -> usize {
+        (self.forest).follow_assignment(self.cursor.expect("the evaluation is recorded"))
+    }
+
+    /// Continues after the assignment with the nested tree `cell`.
+    pub fn end_assignment(
+        &mut self,
+        cell: usize,
+        has_failed: bool,
+        inputs: &Inputs,
+    ) -> Fallible<()> {
+        self.cursor = Some(cell + 1 + usize::from(has_failed));
+        self.skip_known_path(inputs)
     }
 
     /// Returns a step that a traversal or an evaluation has reached.

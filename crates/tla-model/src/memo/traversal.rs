@@ -40,13 +40,14 @@ impl Forest {
                 node => node as usize,
             };
             cell = match get_kind(self.nodes[node]) {
-                STEP => {
+                STEP | WRITES => {
                     steps.push(node as u32);
                     return Ok(());
                 }
                 FORK => return self.trace_fork::<T, DEFERS>(node, inputs, steps, tracer),
                 EACH => return self.trace_elements::<T, DEFERS>(node, inputs, steps, tracer),
                 CONDITION => self.test_condition(node + 1, inputs, steps, tracer)?,
+                ASSIGNMENT => return self.traverse_assignment(node + 1, inputs, steps),
                 _ if DEFERS && tracer.defers_query() => {
                     steps.push(cell as u32 | DEFERRED_FLAG);
 
@@ -87,6 +88,41 @@ impl Forest {
                 Err(Stop::Fault(Fault::Evaluation)) => 2,
                 result => result.map(|()| usize::from(has_step))?,
             })
+    }
+
+    /// Follows the assignment whose nested tree is in `cell`. In `steps`, its writes precede each step after it.
+    /// Only the trees of a learner, which has no tracer, have assignments.
+    #[inline(never)]
+    fn traverse_assignment(
+        &mut self,
+        cell: usize,
+        inputs: &Inputs,
+        steps: &mut Vec<u32>,
+    ) -> Result<(), Stop> {
+        let start = steps.len();
+        if let Err(stop) = self.traverse(cell, inputs, steps) {
+            steps.truncate(start);
+            return match stop {
+                Stop::Unknown => Err(stop),
+                Stop::Fault(_) => self.traverse(cell + 2, inputs, steps),
+            };
+        }
+        let middle = steps.len();
+        self.traverse(cell + 1, inputs, steps)?;
+        let mut index = middle;
+        let mut end = steps.len();
+        while index < end {
+            if self.is_step(steps[index]) && index + 1 < end {
+                steps.extend_from_within(start..middle);
+                steps[index + 1..].rotate_right(middle - start);
+                (index, end) = (index + middle - start, end + middle - start);
+            }
+            index += 1;
+        }
+        if end == middle {
+            steps.truncate(start);
+        }
+        Ok(())
     }
 
     fn trace_fork<T: Tracer, const DEFERS: bool>(

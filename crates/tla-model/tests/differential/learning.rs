@@ -51,6 +51,14 @@ impl Learner for TestLearner {
         }
     }
 
+    fn is_state_known(&mut self, state: &[u64], trees: std::ops::Range<usize>) -> bool {
+        self.learner.is_state_known(state, trees)
+    }
+
+    fn explore_states(&mut self, stop: &CancellationToken) -> Result<(), LearningError> {
+        self.learner.explore_states(stop)
+    }
+
     fn complete_trees(&mut self) {
         if self.has_exported {
             self.learner.complete_trees();

@@ -212,6 +212,7 @@ fn a_learner_enumerates_no_large_set_in_an_unreachable_state() {
             learner.learn_states(&get_start_state(&*model), &stop),
             Ok(true)
         ));
+        learner.explore_states(&stop).unwrap();
         learner.complete_trees();
         // A speculation that exceeds its budget discards the trees.
         let rules = learner.export_trees(&stop).rules;

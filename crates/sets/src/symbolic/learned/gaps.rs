@@ -7,7 +7,8 @@ use fleetcheck_model::{DecisionTree, Selector, SharedTree};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
-use super::trees::{TreeCache, TreeTranslator, create_table, list_runs};
+use super::code_tables::{create_table, list_runs};
+use super::trees::{TreeCache, TreeTranslator};
 use crate::term::{Shape, TermId, Terms};
 
 /// The fields that a path has read, each with the reached codes that it allows.
@@ -65,6 +66,14 @@ impl GapTranslator {
             }
             DecisionTree::Fork(branches) => self.translate_fork(translator, branches).0,
             DecisionTree::Condition(parts) => self.translate_condition(translator, parts),
+            DecisionTree::Assignment(parts) => {
+                let terms = translator.terms;
+                let has_exit = translator.translate_tree(&parts[0]).has_exit(terms);
+                let [nested, success, failure] = parts
+                    .each_ref()
+                    .map(|it| self.translate_tree(translator, it));
+                terms.disjoin_terms(nested, terms.create_select(has_exit, failure, success))
+            }
             _ => is_unknown,
         };
         (self.cache).extend((translator.budget.get() > 0).then_some((key, gap)));

@@ -3,6 +3,7 @@
 //! Each *version* is a whole [`SymbolicModel`] that is exact on the states in which
 //! [`Predicate::Unknown`](super::Predicate::Unknown) does not hold. All versions share their terms.
 
+mod code_tables;
 mod gaps;
 mod rules;
 mod trees;
@@ -17,7 +18,7 @@ use fleetcheck_model::{
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
-use self::rules::{LearnedTerms, VersionCache};
+use self::rules::{LearnedTerms, TREES_PER_GROUP, VersionCache};
 use super::{ConjugacyClass, CycleClasses, Obstacle, SymbolicModel, check_field_count};
 use crate::term::{Position, Shape, TermId, Terms};
 use crate::{SetError, SetResult};
@@ -71,6 +72,22 @@ impl Session {
 
     pub fn learn_states(&mut self, states: &[u64], stop: &CancellationToken) -> SetResult<bool> {
         Ok(self.learner.learn_states(states, stop)?)
+    }
+
+    /// Learns `state` unless the trees of [`Predicate::Unknown`](super::Predicate::Unknown) `group` are known on it
+    /// by now. Returns whether it has taught something.
+    pub fn learn_witness(
+        &mut self,
+        state: &[u64],
+        group: usize,
+        stop: &CancellationToken,
+    ) -> SetResult<bool> {
+        let trees = group * TREES_PER_GROUP..(group + 1) * TREES_PER_GROUP;
+        Ok(!self.learner.is_state_known(state, trees) && self.learn_states(state, stop)?)
+    }
+
+    pub fn explore_states(&mut self, stop: &CancellationToken) -> SetResult<()> {
+        Ok(self.learner.explore_states(stop)?)
     }
 }
 
@@ -199,6 +216,7 @@ impl SymbolicModel {
         });
         let start_states = start_states.concat();
         learner.learn_states(&start_states, stop)?;
+        learner.explore_states(stop)?;
         learner.complete_trees();
         learner.learn_states(&start_states, stop)?;
         let positions = learner

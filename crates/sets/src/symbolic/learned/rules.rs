@@ -1,17 +1,14 @@
 //! The terms of the rules and properties of one version of the trees.
 
 use std::cell::Cell;
-use std::sync::Arc;
 
 use fleetcheck_model::{
     CancellationToken, DecisionTree, DecisionTrees, Exit, Selector, SharedTree,
 };
 use itertools::Itertools;
-use rustc_hash::FxHashMap;
 
 use super::gaps::GapTranslator;
 use super::trees::{Alternative, Outcomes, TreeCache, TreeTranslator};
-use super::updates::{RuleUpdates, simplify_updates};
 use crate::symbolic::commands::{ConditionTerms, RuleTerms};
 use crate::symbolic::execution::disjoin_all;
 use crate::term::{TermId, Terms};
@@ -19,17 +16,13 @@ use crate::term::{TermId, Terms};
 /// A larger cache is cleared before the next version.
 const MAX_CACHE_ENTRY_COUNT: usize = 1 << 19;
 /// The residuals of the conditions in a group multiply, and a change of one discards the memos of all.
-const TREES_PER_GROUP: usize = 8;
+pub const TREES_PER_GROUP: usize = 8;
 
 /// What the next version can reuse.
 #[derive(Default)]
 pub struct VersionCache {
     trees: TreeCache,
     gaps: GapTranslator,
-    /// By tree.
-    updates: Vec<RuleUpdates>,
-    /// The translation of each whole tree of the last version.
-    roots: FxHashMap<SharedTree, Arc<Outcomes>>,
 }
 
 #[derive(Default)]
@@ -51,17 +44,8 @@ impl LearnedTerms {
         max_work: usize,
         stop: &CancellationToken,
     ) -> Option<Self> {
-        let update_count: usize = cache.updates.iter().map(RuleUpdates::count_entries).sum();
-        let entry_counts = [
-            cache.trees.count_entries(),
-            cache.gaps.count_entries(),
-            update_count,
-        ];
-        if entry_counts
-            .iter()
-            .any(|&count| count > MAX_CACHE_ENTRY_COUNT)
-        {
-            (cache.trees, cache.gaps, cache.updates) = Default::default();
+        if cache.trees.count_entries().max(cache.gaps.count_entries()) > MAX_CACHE_ENTRY_COUNT {
+            *cache = VersionCache::default();
         }
         cache
             .gaps
@@ -74,20 +58,16 @@ impl LearnedTerms {
             budget,
             stop,
         };
-        let (mut result, mut roots) = (Self::default(), FxHashMap::default());
+        let mut result = Self::default();
         let lists = [
             &trees.rules,
             &trees.invariants,
             &trees.predicates,
             &trees.constraints,
         ];
-        (cache.updates).resize_with(lists.into_iter().map(Vec::len).sum(), RuleUpdates::default);
         let [rules, invariants, predicates, _] = lists.map(|list| {
             let translate = |tree: &SharedTree| {
-                let updates = &mut cache.updates[result.unknown.len()];
-                let outcomes = (cache.roots.get(tree).cloned())
-                    .unwrap_or_else(|| translate_root(translator, tree, updates).into());
-                roots.insert(tree.clone(), outcomes.clone());
+                let outcomes = translator.translate_tree(tree);
                 result
                     .unknown
                     .push(vec![cache.gaps.translate_tree(translator, tree)]);
@@ -107,7 +87,6 @@ impl LearnedTerms {
             let disabled = [Alternative {
                 guard: TermId::FALSE,
                 writes: Vec::new(),
-                max_growths: Vec::new(),
             }];
             let alternatives = outcomes.alternatives.iter();
             for alternative in
@@ -136,7 +115,6 @@ impl LearnedTerms {
             group.retain(|&term| term != TermId::FALSE);
         }
         (budget.get() > 0).then_some(())?;
-        cache.roots = roots;
         Some(result)
     }
 
@@ -148,6 +126,7 @@ impl LearnedTerms {
         alternative @ Alternative { guard, writes, .. }: &Alternative,
         rule_fails: TermId,
     ) -> RuleTerms {
+        let writes = &Vec::from_iter(writes.iter().map(|it| (it.field, it.value)));
         let translator = TreeTranslator {
             writes,
             ..translator
@@ -175,18 +154,6 @@ impl LearnedTerms {
         let is_kept = terms.negate_term(terms.disjoin_terms(is_excluded, constraints.is_unknown));
         RuleTerms::new(terms, *guard, fails, is_kept, writes.clone())
     }
-}
-
-fn translate_root(
-    translator: TreeTranslator,
-    tree: &SharedTree,
-    updates: &mut RuleUpdates,
-) -> Outcomes {
-    let mut outcomes = Arc::unwrap_or_clone(translator.translate_tree(tree));
-    if translator.budget.get() > 0 && !outcomes.alternatives.is_empty() {
-        simplify_updates(translator.terms, tree, updates, &mut outcomes.alternatives);
-    }
-    outcomes
 }
 
 fn create_failure(terms: &Terms, outcomes: &Outcomes) -> TermId {
@@ -220,8 +187,8 @@ fn is_preserved_bound(conjunct: &DecisionTree, alternative: &Alternative) -> boo
     let DecisionTree::Switch(Selector::Occupancy(fields), cases) = conjunct else {
         return false;
     };
-    let writes = alternative.writes.iter().zip(&alternative.max_growths);
-    let growths = writes.filter_map(|(write, growth)| fields.contains(&write.0).then_some(growth));
+    let writes = (alternative.writes.iter()).filter(|write| fields.contains(&write.field));
+    let growths = writes.map(|write| write.get_max_growth());
     let open_cases =
         (cases.iter()).filter(|it| !matches!(*it.1, DecisionTree::Exit(_) | DecisionTree::Unknown));
     let counts = open_cases.clone().flat_map(|case| &case.0).sorted();

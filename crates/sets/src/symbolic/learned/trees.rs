@@ -10,6 +10,8 @@ use fleetcheck_model::{CancellationToken, DecisionTree, Exit, Selector, SharedTr
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
+use super::code_tables::{create_table, list_runs};
+use super::updates::Write;
 use crate::symbolic::execution::disjoin_all;
 use crate::term::{Shape, TermId, Terms};
 
@@ -18,9 +20,7 @@ use crate::term::{Shape, TermId, Terms};
 pub struct Alternative {
     pub guard: TermId,
     /// Sorted by field. The values are arbitrary where `guard` does not hold.
-    pub writes: Vec<(u32, TermId)>,
-    /// By write, a bound on what it adds to a [`Selector::Occupancy`]. Empty in a subtree.
-    pub max_growths: Vec<i32>,
+    pub writes: Vec<Write>,
 }
 
 /// The conditions under which a tree has each outcome. The others are exact only where `is_unknown`
@@ -31,6 +31,8 @@ pub struct Outcomes {
     /// By [`Exit`].
     pub exits: [TermId; 3],
     pub alternatives: Vec<Alternative>,
+    /// Those of the nested tree of an assignment, sorted by field. They are arbitrary where it exits.
+    writes: Vec<Write>,
 }
 
 impl Outcomes {
@@ -38,6 +40,7 @@ impl Outcomes {
         is_unknown: TermId::FALSE,
         exits: [TermId::FALSE; 3],
         alternatives: Vec::new(),
+        writes: Vec::new(),
     };
 
     pub fn has_exit(&self, terms: &Terms) -> TermId {
@@ -86,6 +89,7 @@ impl TreeCache {
             ),
             DecisionTree::Fork(branches) => (Vec::new(), branches.iter().collect()),
             DecisionTree::Condition(parts) => (Vec::new(), parts.iter().collect()),
+            DecisionTree::Assignment(parts) => (Vec::new(), parts.iter().collect()),
             _ => (Vec::new(), Vec::new()),
         };
         for subtree in subtrees {
@@ -152,12 +156,10 @@ impl TreeTranslator<'_> {
             DecisionTree::Exit(exit) => outcomes.exits[*exit as usize] = TermId::TRUE,
             DecisionTree::Step(writes) => outcomes.alternatives.push(Alternative {
                 guard: TermId::TRUE,
-                max_growths: Vec::new(),
-                writes: (writes
-                    .iter()
-                    .map(|&(field, code)| (field, TermId::from_code(code))))
-                .collect(),
+                writes: convert_writes(writes),
             }),
+            DecisionTree::Writes(writes) => outcomes.writes = convert_writes(writes),
+            DecisionTree::Assignment(parts) => return self.translate_assignment(parts),
             DecisionTree::Switch(selector, cases) => return self.translate_switch(selector, cases),
             DecisionTree::Fork(branches) => {
                 return self.translate_fork(&branches.iter().collect_vec());
@@ -194,6 +196,7 @@ impl TreeTranslator<'_> {
             )
         });
         left.alternatives.extend(right.alternatives);
+        add_writes(&mut left.writes, right.writes);
         left
     }
 
@@ -237,7 +240,9 @@ impl TreeTranslator<'_> {
             .iter()
             .map(|case| self.translate_tree(&case.1))
             .collect_vec();
-        merge_cases(&outcomes, |case_terms, default| {
+        let get_codes =
+            |case: usize, field| (*selector == Selector::Code(field)).then(|| &cases[case].0[..]);
+        merge_cases(terms, &outcomes, get_codes, |case_terms, default| {
             // Cases with the default term need no entry.
             let case_terms = case_terms.iter().filter(|it| Some(it.1) != default);
             let code_count = case_terms.clone().map(|it| cases[it.0].0.len()).sum();
@@ -261,26 +266,58 @@ impl TreeTranslator<'_> {
         let [unknown, fatal] = [DecisionTree::Unknown, DecisionTree::Exit(Exit::Fatal)]
             .map(|leaf| Arc::new(self.translate_node(&leaf)));
         let [error, hit, miss] = [3, 2, 1].map(|part| self.translate_tree(&parts[part]));
-        // The first case whose test holds applies.
         let tests = [test.is_unknown, is_fatal, has_error, has_hit, TermId::TRUE];
-        let outcomes = [unknown, fatal, error, hit, miss];
-        merge_cases(&outcomes, |case_terms, default| {
-            let cases = (0..tests.len()).rev().filter_map(|case| {
-                let term = case_terms.iter().find(|it| it.0 == case).map(|it| it.1);
-                Some((tests[case], term.or(default)?))
-            });
-            let select = |other, (test, then)| {
-                Some(terms.create_select(test, then, Option::unwrap_or(other, then)))
-            };
-            cases.fold(None, select).expect("some case has a term")
-        })
+        self.select_first_case(&tests, &[unknown, fatal, error, hit, miss])
     }
+
+    fn translate_assignment(&self, parts: &[SharedTree; 3]) -> Outcomes {
+        let [nested, mut success, failure] = parts.each_ref().map(|it| self.translate_tree(it));
+        let writes = (nested.writes.iter()).filter(|write| !write.is_identity(self.terms));
+        for alternative in &mut Arc::make_mut(&mut success).alternatives {
+            add_writes(&mut alternative.writes, writes.clone().cloned());
+        }
+        let unknown = Arc::new(self.translate_node(&DecisionTree::Unknown));
+        let tests = [nested.is_unknown, nested.has_exit(self.terms), TermId::TRUE];
+        self.select_first_case(&tests, &[unknown, failure, success])
+    }
+
+    /// The first of `outcomes` whose test holds applies.
+    fn select_first_case(&self, tests: &[TermId], outcomes: &[Arc<Outcomes>]) -> Outcomes {
+        let terms = self.terms;
+        merge_cases(
+            terms,
+            outcomes,
+            |_, _| None,
+            |case_terms, default| {
+                let cases = (0..tests.len()).rev().filter_map(|case| {
+                    let term = case_terms.iter().find(|it| it.0 == case).map(|it| it.1);
+                    Some((tests[case], term.or(default)?))
+                });
+                let select = |other, (test, then)| {
+                    Some(terms.create_select(test, then, Option::unwrap_or(other, then)))
+                };
+                cases.fold(None, select).expect("some case has a term")
+            },
+        )
+    }
+}
+
+fn convert_writes(writes: &[(u32, u32)]) -> Vec<Write> {
+    Vec::from_iter((writes.iter()).map(|&(field, code)| Write::create_constant(field, code)))
+}
+
+fn add_writes(writes: &mut Vec<Write>, added: impl IntoIterator<Item = Write>) {
+    writes.extend(added);
+    writes.sort_by_key(|write| write.field);
 }
 
 /// Combines exclusive cases. `select` gets the terms of some cases, and the term of all others if
 /// that matters. Alternatives of different cases become one if they write the same fields.
-fn merge_cases(
+/// `get_codes` returns the codes to which a case restricts a field, if it does.
+fn merge_cases<'a>(
+    terms: &Terms,
     cases: &[Arc<Outcomes>],
+    get_codes: impl Fn(usize, u32) -> Option<&'a [u32]>,
     select: impl Fn(&[(usize, TermId)], Option<TermId>) -> TermId,
 ) -> Outcomes {
     let select_condition = |get_term: &dyn Fn(&Outcomes) -> TermId, default| {
@@ -296,74 +333,50 @@ fn merge_cases(
     let mut groups = BTreeMap::<Vec<u32>, Vec<Vec<(usize, &Alternative)>>>::new();
     for (case, outcomes) in cases.iter().enumerate() {
         for alternative in &outcomes.alternatives {
-            let fields = alternative.writes.iter().map(|write| write.0).collect();
+            let fields = alternative.writes.iter().map(|write| write.field).collect();
             let lists = groups.entry(fields).or_default();
             let index = lists.partition_point(|list| list[list.len() - 1].0 == case);
             lists.resize_with(lists.len().max(index + 1), Vec::new);
             lists[index].push((case, alternative));
         }
     }
+    let merge_writes = |writes: Vec<(usize, &Write)>| {
+        let cases = (writes.into_iter()).map(|(case, it)| (case, it, get_codes(case, it.field)));
+        Write::merge_writes(terms, &cases.collect_vec(), |terms| select(terms, None))
+    };
     let merge_alternatives = |list: &Vec<(usize, &Alternative)>| {
-        let select_term = |get_term: &dyn Fn(&Alternative) -> TermId, default| {
-            select(
-                &list
-                    .iter()
-                    .map(|&(case, it)| (case, get_term(it)))
-                    .collect_vec(),
-                default,
-            )
+        let guards = list.iter().map(|&(case, it)| (case, it.guard));
+        let list_writes = |index: usize| {
+            list.iter()
+                .map(move |&(case, it)| (case, &it.writes[index]))
         };
-        let writes = list[0].1.writes.iter().enumerate();
         Alternative {
-            max_growths: Vec::new(),
-            guard: select_term(&|it| it.guard, Some(TermId::FALSE)),
-            writes: (writes
-                .map(|(index, write)| (write.0, select_term(&|it| it.writes[index].1, None))))
-            .collect(),
+            guard: select(&guards.collect_vec(), Some(TermId::FALSE)),
+            writes: Vec::from_iter(
+                (0..list[0].1.writes.len()).map(|index| merge_writes(list_writes(index).collect())),
+            ),
         }
+    };
+    let successful_cases = (cases.iter().enumerate())
+        .filter(|(_, it)| it.is_unknown != TermId::TRUE && !it.exits.contains(&TermId::TRUE));
+    let written_fields =
+        (successful_cases.clone()).flat_map(|(_, it)| it.writes.iter().map(|write| write.field));
+    let merge_field = |field| {
+        let identity = Write::create_identity(terms, field);
+        let writes = successful_cases.clone().map(|(case, it)| {
+            let index = it.writes.binary_search_by_key(&field, |write| write.field);
+            (case, index.map_or(&identity, |index| &it.writes[index]))
+        });
+        merge_writes(writes.collect())
     };
     Outcomes {
         is_unknown: select_condition(&|it| it.is_unknown, TermId::TRUE),
         exits: std::array::from_fn(|exit| select_condition(&|it| it.exits[exit], TermId::FALSE)),
         alternatives: groups.values().flatten().map(merge_alternatives).collect(),
+        writes: written_fields
+            .sorted_unstable()
+            .dedup()
+            .map(merge_field)
+            .collect(),
     }
-}
-
-/// Lists the first code and the term of each run of codes with one term. `entries` ascend. The
-/// codes without an entry have the term `default`, or any term without one.
-pub fn list_runs(
-    entries: impl Iterator<Item = (u32, TermId)>,
-    default: Option<TermId>,
-    max_code: u32,
-) -> Vec<(u32, TermId)> {
-    let (mut runs, mut next_code) = (Vec::new(), 0);
-    for (code, term) in entries {
-        runs.extend(
-            default
-                .filter(|_| code > next_code)
-                .map(|default| (next_code, default)),
-        );
-        runs.push((code, term));
-        next_code = code + 1;
-    }
-    runs.extend(
-        default
-            .filter(|_| next_code <= max_code)
-            .map(|default| (next_code, default)),
-    );
-    runs.dedup_by_key(|run| run.1);
-    runs
-}
-
-/// Returns a binary search for `value` among `runs`. It splits at the code with the most trailing
-/// zeros, so that a new run changes only the terms on its own path.
-pub fn create_table(terms: &Terms, value: TermId, runs: &[(u32, TermId)]) -> TermId {
-    let Some(split) = (1..runs.len()).max_by_key(|&index| runs[index].0.trailing_zeros()) else {
-        return runs[0].1;
-    };
-    terms.create_select(
-        terms.create_binary(Operator::Less, value, TermId::from_code(runs[split].0)),
-        create_table(terms, value, &runs[..split]),
-        create_table(terms, value, &runs[split..]),
-    )
 }

@@ -1,152 +1,145 @@
-//! Finds the writes whose new code depends only on the old one, such as an increment.
+//! The write to one field in a set of exclusive cases.
 //!
-//! In a tree, a write seems to depend on everything that its path has read.
+//! In a tree, a write seems to depend on everything that its path has read. One whose new code depends only on
+//! the old one, such as an increment, gets a term that reads nothing else.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use fleetcheck_model::{DecisionTree, Selector, SharedTree};
-use rustc_hash::{FxHashMap, FxHashSet};
+use itertools::Itertools;
 
-use super::trees::{Alternative, create_table, list_runs};
+use super::code_tables::{create_table, list_runs};
 use crate::term::{Shape, TermId, Terms};
 
-/// What all steps that write the same fields do to one of them.
+/// The growth in a case that cannot occur.
+const NO_GROWTH: i32 = -1;
+
+/// How the new code follows from the old one.
+#[derive(Clone, PartialEq)]
+enum Update {
+    Constant(u32),
+    Identity,
+    /// Each old code that can occur, in ascending order, with its new code.
+    Table(Arc<[(u32, u32)]>),
+    /// It depends on other fields.
+    Other,
+}
+
 #[derive(Clone)]
-struct Update {
-    /// From the old to the new code. `None` if that is no function.
-    codes: Option<BTreeMap<u32, u32>>,
-    /// An upper bound on the change of "the code is not 0".
-    max_growth: i32,
+pub struct Write {
+    pub field: u32,
+    pub value: TermId,
+    update: Update,
+    /// Upper bounds on the change of "the code is not 0", if the old code is 0 and if it is not.
+    max_growths: [i32; 2],
 }
 
-/// Deeper subtrees are small, so they are visited again whenever their parent has changed.
-const MAX_REMEMBERED_DEPTH: usize = 8;
+/// A case, its write, and the old codes that it allows if it has read the written field.
+pub type WriteCase<'a> = (usize, &'a Write, Option<&'a [u32]>);
 
-/// The steps of all versions of one rule.
-#[derive(Default)]
-pub struct RuleUpdates {
-    /// By the fields that a step writes, the update of each.
-    updates: FxHashMap<Vec<u32>, Vec<Update>>,
-    /// From the id of a path and one more read to the id of that path. The empty path has the id 0.
-    path_ids: FxHashMap<(u32, u32, Vec<u32>), u32>,
-    /// The subtrees whose steps `updates` has, each with the id of its path.
-    visited: FxHashSet<(u32, SharedTree)>,
-}
-
-struct Collector<'a> {
-    /// The fields that the current path has read, each with the codes that it may have.
-    path: Vec<(u32, &'a [u32])>,
-    rule: &'a mut RuleUpdates,
-}
-
-impl RuleUpdates {
-    pub fn count_entries(&self) -> usize {
-        self.visited.len()
+impl Update {
+    fn restrict_codes(&self, codes: &[u32]) -> Self {
+        let old_codes = codes.iter().copied();
+        Self::Table(match self {
+            &Self::Constant(new) => old_codes.map(|old| (old, new)).collect(),
+            Self::Identity => old_codes.map(|old| (old, old)).collect(),
+            Self::Table(entries) => (entries.iter().copied())
+                .filter(|entry| codes.binary_search(&entry.0).is_ok())
+                .collect(),
+            Self::Other => return Self::Other,
+        })
     }
-}
 
-/// `alternatives` are those of `tree`, which is the latest version of `rule`.
-pub fn simplify_updates(
-    terms: &Terms,
-    tree: &DecisionTree,
-    rule: &mut RuleUpdates,
-    alternatives: &mut [Alternative],
-) {
-    Collector {
-        path: Vec::new(),
-        rule,
-    }
-    .visit_tree(tree, 0);
-    for Alternative {
-        writes,
-        max_growths,
-        ..
-    } in alternatives
-    {
-        let updates = &rule.updates[&Vec::from_iter(writes.iter().map(|write| write.0))];
-        *max_growths = updates.iter().map(|update| update.max_growth).collect();
-        for ((field, value), update) in writes.iter_mut().zip(updates) {
-            if let Some(update) = &update.codes {
-                let entries = update
-                    .iter()
-                    .map(|(&old, &new)| (old, TermId::from_code(new)));
-                *value = create_table(
-                    terms,
-                    terms.create_term(Shape::Field(*field)),
-                    &list_runs(entries, None, 0),
-                );
+    /// Returns an update that agrees with each of `updates`.
+    fn merge_updates(updates: &[Self]) -> Self {
+        let (mut entries, mut general) = (Vec::new(), None);
+        for update in updates.iter().dedup() {
+            match update {
+                Self::Table(table) => entries.extend_from_slice(table),
+                _ if *general.get_or_insert(update) != update => return Self::Other,
+                _ => {}
             }
+        }
+        entries.sort_unstable();
+        entries.dedup();
+        match general {
+            None if entries.is_sorted_by(|left, right| left.0 < right.0) => {
+                Self::Table(entries.into())
+            }
+            Some(&Self::Constant(new)) if entries.iter().all(|it| it.1 == new) => {
+                Self::Constant(new)
+            }
+            Some(Self::Identity) if entries.iter().all(|it| it.0 == it.1) => Self::Identity,
+            _ => Self::Other,
         }
     }
 }
 
-impl<'a> Collector<'a> {
-    fn visit_tree(&mut self, tree: &'a DecisionTree, path_id: u32) {
-        match tree {
-            DecisionTree::Step(writes) => self.add_step(writes),
-            DecisionTree::Switch(Selector::Occupancy(_), cases) => {
-                cases
-                    .iter()
-                    .for_each(|case| self.visit_tree(&case.1, path_id));
-            }
-            DecisionTree::Switch(Selector::Code(field), cases) => {
-                for (codes, case) in cases {
-                    self.path.push((*field, codes));
-                    let is_leaf = matches!(**case, DecisionTree::Empty | DecisionTree::Step(_));
-                    if is_leaf || self.path.len() > MAX_REMEMBERED_DEPTH {
-                        self.visit_tree(case, path_id);
-                    } else {
-                        let next_id = self.rule.path_ids.len() as u32 + 1;
-                        let entry = self.rule.path_ids.entry((path_id, *field, codes.clone()));
-                        let path_id = *entry.or_insert(next_id);
-                        if self.rule.visited.insert((path_id, case.clone())) {
-                            self.visit_tree(case, path_id);
-                        }
-                    }
-                    self.path.pop();
-                }
-            }
-            DecisionTree::Fork(branches) => {
-                branches.iter().for_each(|it| self.visit_tree(it, path_id))
-            }
-            DecisionTree::Condition(parts) => parts[1..]
-                .iter()
-                .for_each(|it| self.visit_tree(it, path_id)),
-            _ => {}
+impl Write {
+    pub fn create_constant(field: u32, code: u32) -> Self {
+        Self {
+            field,
+            value: TermId::from_code(code),
+            update: Update::Constant(code),
+            max_growths: [0, -1].map(|offset| i32::from(code != 0) + offset),
         }
     }
 
-    fn add_step(&mut self, writes: &[(u32, u32)]) {
-        let updates = self
-            .rule
-            .updates
-            .entry(writes.iter().map(|write| write.0).collect());
-        let updates = updates.or_insert_with(|| {
-            vec![
-                Update {
-                    codes: Some(BTreeMap::new()),
-                    max_growth: -1
-                };
-                writes.len()
-            ]
+    pub fn create_identity(terms: &Terms, field: u32) -> Self {
+        Self {
+            field,
+            value: terms.create_term(Shape::Field(field)),
+            update: Update::Identity,
+            max_growths: [0, 0],
+        }
+    }
+
+    pub fn is_identity(&self, terms: &Terms) -> bool {
+        terms.get_shape(self.value) == Shape::Field(self.field)
+    }
+
+    /// Returns a bound on what it adds to a [`fleetcheck_model::Selector::Occupancy`].
+    pub fn get_max_growth(&self) -> i32 {
+        self.max_growths[0].max(self.max_growths[1])
+    }
+
+    /// Combines the writes of `cases`, which are not empty. `select` chooses among the terms of some cases.
+    pub fn merge_writes(
+        terms: &Terms,
+        cases: &[WriteCase],
+        select: impl Fn(&[(usize, TermId)]) -> TermId,
+    ) -> Self {
+        let field = cases[0].1.field;
+        let updates = cases.iter().map(|(_, write, codes)| {
+            codes.map_or_else(
+                || write.update.clone(),
+                |it| write.update.restrict_codes(it),
+            )
         });
-        for (&(field, new), update) in writes.iter().zip(updates) {
-            let old_codes = self
-                .path
-                .iter()
-                .rfind(|read| read.0 == field)
-                .map(|read| read.1);
-            let was_occupied = old_codes.is_some_and(|codes| !codes.contains(&0));
-            update.max_growth = update
-                .max_growth
-                .max(i32::from(new != 0) - i32::from(was_occupied));
-            update.codes.take_if(|map| {
-                !old_codes.is_some_and(|codes| {
-                    codes
-                        .iter()
-                        .all(|&old| *map.entry(old).or_insert(new) == new)
-                })
+        let update = Update::merge_updates(&updates.collect_vec());
+        let old_code = || terms.create_term(Shape::Field(field));
+        let value = match &update {
+            _ if cases.iter().map(|it| it.1.value).all_equal() => cases[0].1.value,
+            &Update::Constant(code) => TermId::from_code(code),
+            Update::Identity => old_code(),
+            Update::Table(entries) if entries.iter().all(|it| it.0 == it.1) => old_code(),
+            Update::Table(entries) => {
+                let entries = (entries.iter()).map(|&(old, new)| (old, TermId::from_code(new)));
+                create_table(terms, old_code(), &list_runs(entries, None, 0))
+            }
+            Update::Other => select(&cases.iter().map(|it| (it.0, it.1.value)).collect_vec()),
+        };
+        let max_growths = [false, true].map(|is_occupied| {
+            let possible = (cases.iter()).filter(|(.., codes)| {
+                codes.is_none_or(|codes| codes.iter().any(|&it| (it != 0) == is_occupied))
             });
+            let growths = possible.map(|it| it.1.max_growths[usize::from(is_occupied)]);
+            growths.max().unwrap_or(NO_GROWTH)
+        });
+        Self {
+            field,
+            value,
+            update,
+            max_growths,
         }
     }
 }

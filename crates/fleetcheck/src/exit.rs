@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use fleetcheck_cluster::client::ClientError;
 use fleetcheck_cluster::local::{NodeDirectory, UnwritableLock};
 use fleetcheck_cluster::log::SelectionError;
+use fleetcheck_job::tla::TlaError;
 use fleetcheck_job::{JobError, Verdict};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,7 +87,12 @@ pub fn classify_error(error: &anyhow::Error) -> ExitStatus {
         (Some(CommandError::Invalid(_)), _) | (_, Some(JobError::Invalid(_))) => {
             ExitStatus::Invalid
         }
-        _ if error.is::<UnwritableLock>() || error.is::<NodeDirectory>() => ExitStatus::Invalid,
+        _ if error.is::<TlaError>()
+            || error.is::<UnwritableLock>()
+            || error.is::<NodeDirectory>() =>
+        {
+            ExitStatus::Invalid
+        }
         _ => ExitStatus::Internal,
     }
 }

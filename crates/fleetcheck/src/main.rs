@@ -17,6 +17,7 @@ mod output;
 mod progress;
 mod runner;
 mod suite;
+mod tlc;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -41,7 +42,11 @@ fn restore_process_name() -> std::io::Result<()> {
 fn main() -> ExitCode {
     fleetcheck_engine::configure_process();
     _ = restore_process_name();
-    let command = commands::CommandLine::try_parse()
+    let mut arguments = Vec::from_iter(std::env::args_os());
+    if tlc::is_invoked_as_java() {
+        arguments.insert(1, "java".into());
+    }
+    let command = commands::CommandLine::try_parse_from(arguments)
         .unwrap_or_else(|error| {
             if error.use_stderr() {
                 console::print_json_error(
@@ -57,7 +62,7 @@ fn main() -> ExitCode {
         .spawn(move || commands::run_command(command))
         .expect("cannot start the command thread");
     match thread.join() {
-        Ok(Ok(status)) => status,
+        Ok(Ok(exit_code)) => return exit_code,
         Ok(Err(error)) => exit::report_error(&error),
         Err(_) => exit::report_error(&anyhow::anyhow!("internal error: the command panicked")),
     }

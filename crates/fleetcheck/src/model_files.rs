@@ -28,7 +28,7 @@ fn has_tla_extension(path: &Path) -> bool {
     (path.extension()).is_some_and(|extension| extension.eq_ignore_ascii_case("tla"))
 }
 
-fn read_source(path: &Path) -> Result<SourceFile> {
+pub fn read_source(path: &Path) -> Result<SourceFile> {
     Ok(SourceFile {
         name: path.display().to_string(),
         text: read_text_file(path)?,
@@ -74,6 +74,13 @@ impl ModelArguments {
         self.create_spec_with_config(None)
     }
 
+    /// Reads the TLA+ module `name`, if a searched directory has it.
+    pub fn find_module(&self, name: &str) -> Result<Option<SourceFile>, String> {
+        let path = find_module_path(name, &self.path, &self.libraries);
+        let source = path.as_deref().map(read_source).transpose();
+        source.map_err(|error| format!("{error:#}"))
+    }
+
     /// As [`Self::create_spec`]. `default_config` replaces the `.cfg` file beside a TLA+ module.
     pub fn create_spec_with_config(&self, default_config: Option<SourceFile>) -> Result<RunSpec> {
         let root = read_source(&self.path)?;
@@ -112,12 +119,7 @@ impl ModelArguments {
             }
         });
         spec.libraries = Vec::from_iter(self.libraries.iter().map(|it| it.display().to_string()));
-        let find_module = &mut |name: &str| {
-            let path = find_module_path(name, &self.path, &self.libraries);
-            let source = path.as_deref().map(read_source).transpose();
-            source.map_err(|error| format!("{error:#}"))
-        };
-        let imports = collect_imports(root, find_module)
+        let imports = collect_imports(root, &mut |name| self.find_module(name))
             .map_err(|error| CommandError::Invalid(error.report))?;
         let directories = self
             .path

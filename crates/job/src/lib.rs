@@ -23,13 +23,14 @@ pub use fleetcheck_frontend::{
     Binding, Candidate, Change, Comparison, ComparisonLimit, Difference, Divergence,
     DivergenceKind, Doubt, DoubtName, ElementChanges, Environment, ExecutedStep, Explanation,
     GenerationOptions, Itf, JavaOperator, MutantRole, Mutation, MutationKind, MutationList,
-    PlannedStep, PropertyKind, ReplayReport, ReplayStatus, RuleGroup, Schedule, Selector,
+    Notation, PlannedStep, PropertyKind, ReplayReport, ReplayStatus, RuleGroup, Schedule, Selector,
     SourceError, SourceFile, StepStatus, TestOutcome, TestStep, TraceStep, ValidationError,
     ValidationOptions, ValidationReport, ValidationStatus, Value, Violation, list_states,
     shrink_test,
 };
 pub use fleetcheck_model::CancellationToken;
 pub use fleetcheck_simulation::{DEFAULT_MAX_DEPTH, WalkOptions, WalkStrategy};
+pub use fleetcheck_tla as tla;
 pub use fleetcheck_tla::{collect_imports, find_module_path, translate_source};
 pub use job::{Job, prepare, prepare_until, validate_spec, validate_until};
 pub use mutation::ComparedMutant;

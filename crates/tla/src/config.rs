@@ -28,6 +28,8 @@ pub(crate) struct Config {
     /// From `--witness`.
     pub witness: Option<Name>,
     pub check_deadlock: Option<bool>,
+    /// The modules are only checked, and nothing is evaluated.
+    pub allows_unassigned_constants: bool,
 }
 
 impl Config {
@@ -133,6 +135,19 @@ pub(crate) fn parse_config(text: &str, file: u32, symbols: &mut SymbolTable) -> 
             other => return Err(Diagnostic::unsupported(keyword.span, format!("`{other}`"))),
         }
     }
+}
+
+/// Returns the configuration `text` without the invariants and properties that have `name`, unless it has none.
+pub fn remove_property(text: &str, name: &str) -> Option<String> {
+    let config = parse_config(text, 1, &mut SymbolTable::default()).ok()?;
+    let mut new_text = text.to_owned();
+    for entry in (config.invariants.iter().chain(&config.properties)).filter(|it| it.text == name) {
+        let (start, end) = (entry.span.start as usize, entry.span.end as usize);
+        let comma = text[end..].trim_start_matches(' ').strip_prefix(',');
+        let end = comma.map_or(end, |rest| text.len() - rest.len());
+        new_text.replace_range(start..end, &" ".repeat(end - start));
+    }
+    (new_text != text).then_some(new_text)
 }
 
 /// Parses all of `text` as the right side of `name = value`. `@` may precede a model value.

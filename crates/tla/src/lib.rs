@@ -37,13 +37,14 @@ mod view;
 
 pub use builtin::*;
 pub use commutative_recursion::CommutativeRecursion;
+pub use config::remove_property;
 pub use fleetcheck_frontend::DoubtName;
 pub use interpreter::*;
 pub use limits::{SET_SIZE_LIMIT, TREE_SIZE_LIMIT};
 pub use load::*;
-pub use modules::ModuleFinder;
+pub use modules::{ModuleFinder, is_standard_module};
 pub use operators::*;
-pub use pluscal::{Insertion, find_line_number};
+pub use pluscal::{Insertion, find_line_number, has_algorithm};
 pub use rewrite::substitute_locals;
 pub use search_values::{LEVEL_VARIABLE, SearchCounts};
 pub use source::*;

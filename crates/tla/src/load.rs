@@ -6,7 +6,9 @@ mod recursive_functions;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use fleetcheck_frontend::{Environment, JavaOperator, SourceExcerpt, Sources, render_diagnostic};
+use fleetcheck_frontend::{
+    Environment, JavaOperator, RenderedDiagnostic, SourceExcerpt, Sources, render_diagnostic,
+};
 use fleetcheck_model::CancellationToken;
 use itertools::Itertools;
 
@@ -31,7 +33,7 @@ use crate::search_values::{
 };
 use crate::source::is_builtin_source;
 use crate::syntax::ast::Name;
-use crate::{Diagnostic, ErrorKind, Level, Result, SourceFile, Span, Specification};
+use crate::{Diagnostic, ErrorKind, Level, Result, SourceFile, SourceRange, Span, Specification};
 
 /// A diagnostic with its file name, position and source line.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,6 +41,9 @@ use crate::{Diagnostic, ErrorKind, Level, Result, SourceFile, Span, Specificatio
 pub struct TlaError {
     pub kind: ErrorKind,
     pub report: String,
+    /// The report without the position and the source line.
+    pub message: String,
+    pub range: Option<Box<SourceRange>>,
 }
 
 impl Specification {
@@ -52,9 +57,15 @@ impl Specification {
                 range: span.start as usize..span.end as usize,
                 line: self.get_line_number(span),
             });
-        let report = render_diagnostic(&diagnostic.message, &source.name, excerpt).report;
-        let kind = diagnostic.kind;
-        TlaError { kind, report }
+        let RenderedDiagnostic {
+            report, message, ..
+        } = render_diagnostic(&diagnostic.message, &source.name, excerpt);
+        TlaError {
+            kind: diagnostic.kind,
+            report,
+            message,
+            range: diagnostic.span.map(|it| self.get_range(it).into()),
+        }
     }
 }
 
@@ -191,7 +202,12 @@ pub fn load_files(
     };
     let read_input = |path| {
         let kind = ErrorKind::Invalid;
-        read_source(path).map_err(|report| TlaError { kind, report })
+        read_source(path).map_err(|report: String| TlaError {
+            kind,
+            message: report.clone(),
+            report,
+            range: None,
+        })
     };
     let find_module = &mut |name: &str| {
         let path = find_module_path(name, root, libraries);
@@ -246,6 +262,24 @@ pub fn collect_imports(
             files: files.filter(|it| !is_builtin_source(it)).collect(),
             written_operators: written_operators.collect(),
         })
+    })
+}
+
+/// Checks the syntax, the names and the levels of `root` and its imports, which need no configuration.
+pub fn check_modules(
+    root: SourceFile,
+    find_module: &mut ModuleFinder,
+) -> std::result::Result<(), TlaError> {
+    read_files(vec![root, SourceFile::default()], |specification| {
+        let module_set = ModuleSet::load(specification, find_module)?;
+        let config = Config {
+            allows_unassigned_constants: true,
+            ..Config::default()
+        };
+        let mut formulas = resolve_modules(specification, &module_set, &config, &[])?;
+        mark_recursive_functions(&mut specification.definitions);
+        simplify_definitions(specification, &mut formulas);
+        check_levels(specification)
     })
 }
 

@@ -291,7 +291,7 @@ fn check_root_name(source: &SourceFile, name: &Name) -> Result<()> {
     Err(Diagnostic::invalid(name.span, message))
 }
 
-pub(crate) fn is_standard_module(name: &str) -> bool {
+pub fn is_standard_module(name: &str) -> bool {
     STANDARD_MODULES.iter().any(|it| it.name == name)
 }
 

@@ -10,6 +10,14 @@ pub struct Span {
     pub end: u32,
 }
 
+/// The first and the last character of a part of a file, as 1-based lines and columns.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SourceRange {
+    pub file_name: String,
+    pub start: (u32, u32),
+    pub end: (u32, u32),
+}
+
 /// An error that has not been rendered against its source yet.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{message}")]

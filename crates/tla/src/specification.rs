@@ -5,8 +5,8 @@ use itertools::Itertools;
 use fleetcheck_frontend::{Doubt, DoubtName};
 
 use crate::{
-    Definition, DefinitionId, Diagnostic, Expr, Insertion, SourceFile, Span, SymbolTable, Value,
-    VariableId, find_line_number,
+    Definition, DefinitionId, Diagnostic, Expr, Insertion, SourceFile, SourceRange, Span,
+    SymbolTable, Value, VariableId, find_line_number,
 };
 
 /// One value per variable.
@@ -246,6 +246,29 @@ impl Specification {
     /// Returns `span` or, if it lies in an inserted translation, the part of the algorithm that it translates.
     pub fn get_written_span(&self, span: Span) -> Span {
         (self.insertions.iter().find_map(|it| it.find_origin(span))).unwrap_or(span)
+    }
+
+    pub fn get_range(&self, span: Span) -> SourceRange {
+        let (span, source) = (
+            self.get_written_span(span),
+            &self.sources[span.file as usize],
+        );
+        let last_character = self.get_source_text(span).char_indices().next_back();
+        let get_position = |start: u32| {
+            let line_start = source.text[..start as usize]
+                .rsplit('\n')
+                .next()
+                .unwrap_or_default();
+            (
+                self.get_line_number(Span { start, ..span }),
+                line_start.chars().count() as u32 + 1,
+            )
+        };
+        SourceRange {
+            file_name: source.name.clone(),
+            start: get_position(span.start),
+            end: get_position(span.start + last_character.map_or(0, |it| it.0 as u32)),
+        }
     }
 
     /// Returns the source `file` without an inserted translation.

@@ -18,10 +18,12 @@ mod simulate;
 mod suite;
 mod test;
 mod token;
-mod translate;
+pub mod translate;
 mod validate;
 mod wait;
 mod worker;
+
+use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
@@ -30,6 +32,7 @@ use fleetcheck_cluster::config::Role;
 
 use crate::console::print_stdout;
 use crate::exit::ExitStatus;
+use crate::tlc::{ToolArguments, run_java, run_tlc};
 
 /// A distributed explicit-state model checker for Murphi and TLA+
 #[derive(Debug, Parser)]
@@ -68,6 +71,10 @@ pub enum Command {
     Report(report::ReportArguments),
     /// Compare two saved runs
     Diff(diff::DiffArguments),
+    /// Check a TLA+ specification with the options, messages and exit codes of TLC
+    Tlc(ToolArguments),
+    /// Stand in for `java`, for the scripts and editors that run the TLA+ tools
+    Java(ToolArguments),
     /// Write the translation of a PlusCal algorithm into its file
     Translate(translate::TranslateArguments),
     /// Print a Murphi model in the plain dialect of Rumur
@@ -102,10 +109,12 @@ Examples:
     Completions { shell: Shell },
 }
 
-pub fn run_command(command: Command) -> Result<ExitStatus> {
+pub fn run_command(command: Command) -> Result<ExitCode> {
     let is_node = matches!(command, Command::Coordinator(_) | Command::Worker(_));
     crate::console::start_logging(if is_node { "fleetcheck=info" } else { "off" });
-    match command {
+    let status = match command {
+        Command::Tlc(arguments) => return Ok(run_tlc(&arguments)),
+        Command::Java(arguments) => return Ok(run_java(&arguments)),
         Command::Check(arguments) => check::run_check(&arguments),
         Command::Simulate(arguments) => simulate::run_simulate(&arguments),
         Command::Mutate(arguments) => mutate::run_mutate(&arguments),
@@ -128,7 +137,8 @@ pub fn run_command(command: Command) -> Result<ExitStatus> {
         Command::Runs(arguments) => runs::run_runs(&arguments),
         Command::Delete(arguments) => delete::run_delete(&arguments),
         Command::Completions { shell } => print_completions(shell),
-    }
+    };
+    status.map(ExitCode::from)
 }
 
 fn print_completions(shell: Shell) -> Result<ExitStatus> {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::Args;
-use fleetcheck_job::{JobError, SourceError, SourceFile, translate_source};
+use fleetcheck_job::{SourceFile, translate_source};
 
 use crate::console::print_stdout;
 use crate::exit::ExitStatus;
@@ -87,9 +87,7 @@ pub fn translate_file(path: &Path, options: &[&str]) -> Result<bool> {
         name: path.display().to_string(),
         text: text.replace(line_ending, "\n"),
     };
-    let new_text = translate_source(source, options)
-        .map_err(|error| JobError::from(SourceError(error.report)))?
-        .replace('\n', line_ending);
+    let new_text = translate_source(source, options)?.replace('\n', line_ending);
     if new_text != text {
         stream_file(path, |output| {
             output.write_all(&encoding.encode_text(&new_text))

@@ -23,7 +23,7 @@ pub use self::concurrent::{execute_concurrently, retry_submission};
 use self::machine::{execute_on_machine, execute_without_log};
 pub use self::remote::{RunFollower, connect_client};
 pub use self::saved::{RunReference, load_run};
-pub use self::stop::StopCondition;
+pub use self::stop::{StopCondition, StopReason};
 use crate::arguments::{LogArguments, ResourceArguments, TargetArguments};
 use crate::exit::{CommandError, mark_invalid};
 

@@ -8,7 +8,7 @@ use crate::compilation::tla::TlaSource;
 use crate::{JobError, RunSpec, check_format_version};
 
 impl RunSpec {
-    pub(crate) fn get_sources(&self) -> Sources<'_> {
+    pub fn get_sources(&self) -> Sources<'_> {
         Sources {
             file_name: &self.file_name,
             text: &self.model_text,

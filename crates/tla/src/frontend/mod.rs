@@ -1,11 +1,14 @@
 //! A specification as the language-neutral interface sees it, apart from lowering.
 
 mod causes;
+mod graph;
 mod mutations;
 mod normalization;
 mod oracle;
 mod outline;
 mod printing;
+mod ranges;
+mod refusal;
 mod values;
 
 use std::sync::OnceLock;
@@ -14,6 +17,9 @@ use fleetcheck_frontend::{Oracle, Outline, PropertyKind, SourceError, Sources, V
 use fleetcheck_model::CancellationToken;
 use indexmap::IndexSet;
 
+pub use self::graph::GraphEdge;
+pub use self::ranges::DefinitionRanges;
+pub use self::refusal::{Refusal, explain_refusal};
 pub use self::values::{export_value, import_value};
 use crate::load::load_sources;
 use crate::{ActionId, Diagnostic, Interpreter, Named, SearchCounts, Specification, State, Value};

@@ -92,6 +92,10 @@ fn find_algorithm(file_text: &str) -> Option<usize> {
     starts.find(|&it| file_text[..it].ends_with("--") && is_header(&file_text[it..]))
 }
 
+pub fn has_algorithm(file_text: &str) -> bool {
+    find_algorithm(file_text).is_some()
+}
+
 /// Translates the algorithm at the offset `start`. `extra_options` precede those in `file_text`.
 fn create_translation(
     file_text: &str,

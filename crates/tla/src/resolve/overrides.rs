@@ -96,6 +96,7 @@ pub fn apply_overrides<'a>(
     }
     assign_default_values(resolver);
     let unassigned = (resolver.origins.iter()).position(|origin| origin.is_unassigned_constant);
+    let unassigned = unassigned.filter(|_| !resolver.config.allows_unassigned_constants);
     unassigned.map_or(Ok(applied), |id| {
         let name = &resolver.specification.definitions[id].name;
         let message = format!("the configuration gives the constant `{name}` no value");

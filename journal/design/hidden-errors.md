@@ -39,6 +39,38 @@ The difference on `FastPaxos` is unexplained. It has no watched quantifier, and 
 `MCKVsnap` searches all orders of its transactions for one serial execution, so its cost is the skipped elements themselves. A wrong guess: that the test for
 a moved element was the cost. Making it only after a witness changed nothing measurable.
 
+## The other operators that end early
+
+Quantifiers were the third fix of this kind, so this one began with a list of every loop of the evaluator over values that a permutation reorders.
+The first design had watched constructs that have a register, and so had missed all that have none.
+
+| Operator | Ends at | Now |
+|---|---|---|
+| `\subseteq`, `\in SUBSET S` | The first element outside | Watched like a quantifier, unless all elements are untyped model values and the superset is a value |
+| `f \in [S -> T]` | The first item outside | Tests the other items |
+| `x' \in S` and `x' \subseteq S` under `ENABLED` or in a composition that is a condition | The first solution | Watched like a quantifier. No list had this one. |
+| A fold by `/\`, `\/` or `\cap` | It evaluates less once its accumulator has changed | Applies the operator to the base and each item, as any item may be the first |
+| A fold or recursion by `+` or `*` | It does not, but a partial result can overflow | A doubt if one exceeds 2^30, if much cancels, or if a factor is 0 |
+| `=`, and the comparisons within every set operator | The first difference | Strict mode, below |
+| A permutation that changes the type of a model value | | A doubt |
+
+`BagUnion` sums counts, which are positive in a bag, so it overflows in all orders or in none.
+
+Comparisons are everywhere: in the store, in lazy values, in the queries of trees and in the assumptions of tables. All of those are already exact about *errors*,
+and fall back to the plain comparison if one is possible. So a search runs in *strict mode*, in which the store fails if two values conflict at any position that
+some order reaches first. A strict evaluation thus has TLC's value or fails. If one fails after such a conflict, the expander repeats the call on a new machine
+in TLC's order. Another result is the doubt, and ends strict mode on that thread. A conflict in a speculation only disables a shortcut, so no doubt depends on a cache.
+
+| Option for comparisons | Result |
+|---|---|
+| Evaluate every image of a state | Exact, but it costs what the symmetry saves |
+| Infer types statically | Spurious doubts for most specifications that are not annotated |
+| A flag that a comparison sets, without failing | Speculations and classified codes would set it, so the doubt would depend on caches |
+| A fallback at each operator | More than a dozen sites, and each new lazy operator is another |
+| **Strict mode, and one fallback in the expander** | Chosen. Only values whose first difference lies in a reorderable part pay. The doubt cannot name the operator's line. |
+
+A seeded test compares the strict operators of the store with those on all images of 20,000 random values.
+
 ## A doubt must not depend on caches
 
 A filter over a set of flags tests absent elements, to read fewer flags. A `CHOOSE` with a tie only on such an element raised `symmetry`, if that evaluation
@@ -47,13 +79,27 @@ whose use depends on caches, and exceeding it was a doubt. It has none now: anot
 
 ## Hidden assignments
 
-A list of partial operators missed applications, type errors, and a visible failure behind a hidden condition. Adding applications to it would doubt every table of counters.
-Instead each hidden variable has a shape: integer, Boolean, set, sequence, function, or fixed keys with the shapes of their items. It is the least one that covers
-the initial values and every assignment. Two states with equal views then differ only in values of equal shapes. An operator may read a hidden value if its failure is
-decided by that shape and its visible operands, and a hidden condition may skip only what cannot fail. By induction on the expression, an assignment fails in both states or in neither.
+This mechanism was fixed three times, so its design was reviewed.
 
-Visible variables have no shape, so `IF count < 3 THEN count + x ELSE 0` is a spurious doubt. Two failures are deliberately not counted, or every history and counter
-would be a doubt: incomparable elements or keys, and the overflow of a sum with a visible operand.
+| Design | What it missed |
+|---|---|
+| A list of partial operators | Applications, type errors, and a visible failure behind a hidden condition |
+| A shape per hidden variable: integer, set, sequence, or fixed keys | Incomparable elements or keys, overflows, and messages. A shape said nothing about elements, bounds or visible variables, so those failures were exempted, or every history and counter would have been a doubt |
+| **A type per variable, and no exemption** | Chosen |
+
+The cause was the same each time: the analysis knew too little to prove the ordinary case, and assumed it. Now an abstract interpretation of `Init` and `Next`
+(`crates/tla/src/inference`) gives every variable, visible or not, a union of integer bounds, atoms, sets, records, sequences and maps. Every `x' = e`, `x' \in S` and
+`x' \subseteq S` counts as an assignment, and guards are ignored, so the types cover all reachable states of the specification without its view.
+
+**Soundness.** An operator may fail on any operand unless it has a rule, and a rule names the types on which it cannot fail. A hidden operand outside them is the doubt. A hidden value
+may skip only what cannot fail: a branch, the rest of a quantifier, the body of a function constructor, or the predicate of a set that is tested for membership. A recursion may read none.
+By induction on the expression, an evaluation fails in both of two states with equal views, or in neither. Messages of `Print` and `Assert` are evaluated like any operand.
+
+**Counters.** Without its view, a counter on a cycle always overflows, after 2^31 steps. So the proof needs a horizon. The depth of the search is no use: a view with depth 1 hides
+`n + 40000`, which fails at step 53,688. The horizon is 2^24 steps instead, which admits an increment of up to 64 per step, also through other counters.
+
+Ignoring guards costs precision. A visible `n` with `n < 3 /\ n' = n + 1` is a counter, so the hidden `total + n` is a spurious doubt. So is an `EXCEPT` on a hidden function whose domain grows.
+None of the 8 public configurations with a `VIEW` changed its verdict or its doubts.
 
 The recursive sum had one unsound form: a function whose domain lacks the remainder after some choice. Its domain must now be a `SUBSET`. A prime on the chosen
 element would also be unsound, but is refused anyway.

@@ -2,11 +2,14 @@
 //! languages: values, schedules, replay and the validation of logs.
 
 mod catalog;
+mod conformance;
 mod diagnostic;
+mod difference;
 mod doubt;
 mod fields;
 mod inspection;
 mod interpreter;
+mod mutation;
 mod oracle;
 mod outline;
 mod replay;
@@ -17,11 +20,14 @@ mod value;
 mod value_text;
 mod violation;
 
+pub use conformance::*;
 pub use diagnostic::*;
+pub use difference::{Comparison, ComparisonLimit, Difference, Step, Variant};
 pub use doubt::{Doubt, DoubtName};
 pub use fields::{Selector, format_path};
 pub use inspection::StateFacts;
 pub use interpreter::*;
+pub use mutation::{Mutation, MutationKind, MutationList};
 pub use oracle::*;
 pub use outline::*;
 pub use replay::{

@@ -6,8 +6,9 @@ use fleetcheck_model::CancellationToken;
 
 use crate::replay::{self, ReplayOptions, ReplayReport, SearchStep, Target};
 use crate::{
-    Fairness, Interpreter, Property, Schedule, StateFacts, TraceStep, ValidationError,
-    ValidationOptions, ValidationReport, Value, inspection, validate,
+    Comparison, Exchange, Fairness, Interpreter, Property, Schedule, StateFacts, Step, TestContext,
+    TestOutcome, TestStep, TraceStep, ValidationError, ValidationOptions, ValidationReport, Value,
+    Variant, conformance, difference, inspection, validate,
 };
 
 /// Implemented by every [`Interpreter`].
@@ -37,6 +38,28 @@ pub trait Oracle: Send + Sync {
         values: &[Value],
         checks_liveness: bool,
     ) -> Result<Option<StateFacts>, String>;
+
+    /// Lists the steps of the selected rules from `values` or, without those, of the selected start states. Returns
+    /// `None` at a limit.
+    fn list_steps(
+        &self,
+        values: Option<&[Value]>,
+        is_selected: &dyn Fn(usize) -> bool,
+    ) -> Option<Vec<Step>>;
+
+    /// Runs `steps` on an implementation, until it diverges from this model. The error describes invalid input or an invalid reply.
+    fn run_test(
+        &self,
+        steps: &[TestStep],
+        context: &TestContext,
+        exchange: Exchange,
+    ) -> Result<TestOutcome, String>;
+
+    /// Returns a trace through `states`, unless they are no behaviour.
+    fn trace_states(&self, states: &[Vec<Value>]) -> Option<Vec<TraceStep>>;
+
+    /// Finds, for each variant, a shortest behaviour that only it or only this model has.
+    fn compare_variants(&self, variants: &[Variant]) -> Vec<Comparison>;
 
     /// Decides whether `log` is a behaviour of the model. The interpreter also runs on the global
     /// pool of `rayon`, whose threads need as large a stack as the caller. `stop` is the flag with which this
@@ -83,6 +106,31 @@ impl<I: Interpreter> Oracle for I {
             .create_state(values)
             .ok_or("the interpreter has no such state")?;
         Ok(inspection::inspect_state(self, &state, checks_liveness))
+    }
+
+    fn list_steps(
+        &self,
+        values: Option<&[Value]>,
+        is_selected: &dyn Fn(usize) -> bool,
+    ) -> Option<Vec<Step>> {
+        difference::list_steps(self, values, is_selected)
+    }
+
+    fn run_test(
+        &self,
+        steps: &[TestStep],
+        context: &TestContext,
+        exchange: Exchange,
+    ) -> Result<TestOutcome, String> {
+        conformance::execution::run_test(self, steps, context, exchange)
+    }
+
+    fn trace_states(&self, states: &[Vec<Value>]) -> Option<Vec<TraceStep>> {
+        difference::trace_states(self, states)
+    }
+
+    fn compare_variants(&self, variants: &[Variant]) -> Vec<Comparison> {
+        difference::compare_variants(self, variants)
     }
 
     fn validate_log(

@@ -6,26 +6,34 @@
 mod comparison;
 mod compilation;
 mod conclusion;
+mod conformance;
 mod execution;
 mod job;
+mod mutation;
 mod records;
 mod replay;
 mod resources;
 mod side_searches;
 
 pub use conclusion::simulation::SimulationSummary;
+pub use conformance::TestedModel;
 pub use execution::Execution;
 pub use fleetcheck_frontend::escape_controls;
 pub use fleetcheck_frontend::{
-    Binding, Candidate, Change, Doubt, DoubtName, ElementChanges, Environment, Explanation, Itf,
-    JavaOperator, PropertyKind, ReplayReport, ReplayStatus, RuleGroup, Schedule, Selector,
-    SourceError, SourceFile, TraceStep, ValidationError, ValidationOptions, ValidationReport,
-    ValidationStatus, Value, Violation, list_states,
+    Binding, Candidate, Change, Comparison, ComparisonLimit, Difference, Divergence,
+    DivergenceKind, Doubt, DoubtName, ElementChanges, Environment, ExecutedStep, Explanation,
+    GenerationOptions, Itf, JavaOperator, MutantRole, Mutation, MutationKind, MutationList,
+    Notation, PlannedStep, PropertyKind, ReplayReport, ReplayStatus, RuleGroup, Schedule, Selector,
+    SourceError, SourceFile, StepStatus, TestOutcome, TestStep, TraceStep, ValidationError,
+    ValidationOptions, ValidationReport, ValidationStatus, Value, Violation, list_states,
+    shrink_test,
 };
 pub use fleetcheck_model::CancellationToken;
 pub use fleetcheck_simulation::{DEFAULT_MAX_DEPTH, WalkOptions, WalkStrategy};
-pub use fleetcheck_tla::{collect_imports, find_module_path};
+pub use fleetcheck_tla as tla;
+pub use fleetcheck_tla::{collect_imports, find_module_path, translate_source};
 pub use job::{Job, prepare, prepare_until, validate_spec, validate_until};
+pub use mutation::ComparedMutant;
 pub use records::early_violation::EarlyViolation;
 pub use records::envelope::decode_json;
 pub use records::error::*;

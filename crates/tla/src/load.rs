@@ -6,7 +6,9 @@ mod recursive_functions;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use fleetcheck_frontend::{Environment, JavaOperator, SourceExcerpt, Sources, render_diagnostic};
+use fleetcheck_frontend::{
+    Environment, JavaOperator, RenderedDiagnostic, SourceExcerpt, Sources, render_diagnostic,
+};
 use fleetcheck_model::CancellationToken;
 use itertools::Itertools;
 
@@ -22,7 +24,7 @@ use crate::field_names::check_field_names;
 use crate::level_rules::check_levels;
 use crate::levels::{assign_level, assign_levels};
 use crate::modules::{ModuleFinder, ModuleSet, is_standard_module};
-use crate::pluscal::check_translations;
+use crate::pluscal::{check_translations, update_translation};
 use crate::resolve::{Formulas, resolve_modules};
 use crate::rewrite::{find_alias, inline_aliases, is_recursive};
 use crate::search_values::{
@@ -31,7 +33,7 @@ use crate::search_values::{
 };
 use crate::source::is_builtin_source;
 use crate::syntax::ast::Name;
-use crate::{Diagnostic, ErrorKind, Level, Result, SourceFile, Span, Specification};
+use crate::{Diagnostic, ErrorKind, Level, Result, SourceFile, SourceRange, Span, Specification};
 
 /// A diagnostic with its file name, position and source line.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,19 +41,31 @@ use crate::{Diagnostic, ErrorKind, Level, Result, SourceFile, Span, Specificatio
 pub struct TlaError {
     pub kind: ErrorKind,
     pub report: String,
+    /// The report without the position and the source line.
+    pub message: String,
+    pub range: Option<Box<SourceRange>>,
 }
 
 impl Specification {
     pub fn render_diagnostic(&self, diagnostic: &Diagnostic) -> TlaError {
         let source = &self.sources[diagnostic.span.map_or(0, |span| span.file as usize)];
-        let excerpt = diagnostic.span.map(|span| SourceExcerpt {
-            source: &source.text,
-            range: span.start as usize..span.end as usize,
-            line: self.get_line_number(span),
-        });
-        let report = render_diagnostic(&diagnostic.message, &source.name, excerpt).report;
-        let kind = diagnostic.kind;
-        TlaError { kind, report }
+        let excerpt = diagnostic
+            .span
+            .map(|it| self.get_written_span(it))
+            .map(|span| SourceExcerpt {
+                source: &source.text,
+                range: span.start as usize..span.end as usize,
+                line: self.get_line_number(span),
+            });
+        let RenderedDiagnostic {
+            report, message, ..
+        } = render_diagnostic(&diagnostic.message, &source.name, excerpt);
+        TlaError {
+            kind: diagnostic.kind,
+            report,
+            message,
+            range: diagnostic.span.map(|it| self.get_range(it).into()),
+        }
     }
 }
 
@@ -123,6 +137,17 @@ pub fn list_environment_names(
     })
 }
 
+/// Returns the text of `source` with the current translation of its PlusCal algorithm. `options` are those
+/// of `PlusCal options`, and precede the file's.
+pub fn translate_source(
+    source: SourceFile,
+    options: &[&str],
+) -> std::result::Result<String, TlaError> {
+    read_files(vec![source], |specification| {
+        update_translation(&specification.sources[0].text, options)
+    })
+}
+
 /// Calls `read` with a specification that has only `sources`, and renders its error.
 fn read_files<T>(
     sources: Vec<SourceFile>,
@@ -177,7 +202,12 @@ pub fn load_files(
     };
     let read_input = |path| {
         let kind = ErrorKind::Invalid;
-        read_source(path).map_err(|report| TlaError { kind, report })
+        read_source(path).map_err(|report: String| TlaError {
+            kind,
+            message: report.clone(),
+            report,
+            range: None,
+        })
     };
     let find_module = &mut |name: &str| {
         let path = find_module_path(name, root, libraries);
@@ -226,11 +256,30 @@ pub fn collect_imports(
                 written.map(|it| it.name.text.clone()).collect(),
             )
         });
-        let files = specification.sources[1..].iter();
+        let files =
+            (1..specification.sources.len()).map(|file| specification.get_stored_source(file));
         Ok(Imports {
-            files: files.filter(|it| !is_builtin_source(it)).cloned().collect(),
+            files: files.filter(|it| !is_builtin_source(it)).collect(),
             written_operators: written_operators.collect(),
         })
+    })
+}
+
+/// Checks the syntax, the names and the levels of `root` and its imports, which need no configuration.
+pub fn check_modules(
+    root: SourceFile,
+    find_module: &mut ModuleFinder,
+) -> std::result::Result<(), TlaError> {
+    read_files(vec![root, SourceFile::default()], |specification| {
+        let module_set = ModuleSet::load(specification, find_module)?;
+        let config = Config {
+            allows_unassigned_constants: true,
+            ..Config::default()
+        };
+        let mut formulas = resolve_modules(specification, &module_set, &config, &[])?;
+        mark_recursive_functions(&mut specification.definitions);
+        simplify_definitions(specification, &mut formulas);
+        check_levels(specification)
     })
 }
 

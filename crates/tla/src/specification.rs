@@ -5,7 +5,8 @@ use itertools::Itertools;
 use fleetcheck_frontend::{Doubt, DoubtName};
 
 use crate::{
-    Definition, DefinitionId, Diagnostic, Expr, SourceFile, Span, SymbolTable, Value, VariableId,
+    Definition, DefinitionId, Diagnostic, Expr, Insertion, SourceFile, SourceRange, Span,
+    SymbolTable, Value, VariableId, find_line_number,
 };
 
 /// One value per variable.
@@ -18,6 +19,8 @@ pub struct Specification {
     /// The name of the root module.
     pub name: String,
     pub sources: Vec<SourceFile>,
+    /// The PlusCal translations that `sources` have, but their files lack.
+    pub insertions: Vec<Insertion>,
     pub symbols: SymbolTable,
     pub variables: Vec<String>,
     /// By the index of a `Builtin::MappedVariable`, the variable of the root module with its name.
@@ -46,6 +49,8 @@ pub struct Specification {
     pub action_constraints: Vec<Named<Expr>>,
     /// Generators of the symmetry group: functions from model values to model values.
     pub symmetry: Vec<Value>,
+    /// The formula of the `SYMMETRY`, if it has generators.
+    pub symmetry_span: Span,
     pub view: Option<Expr>,
     pub alias: Option<Expr>,
     /// Constant formulas that must hold after a complete search; see [`Self::bind_counts`].
@@ -231,7 +236,47 @@ impl Specification {
 
     /// 1-based.
     pub fn get_line_number(&self, span: Span) -> u32 {
-        let before = &self.sources[span.file as usize].text[..span.start as usize];
-        before.bytes().filter(|&byte| byte == b'\n').count() as u32 + 1
+        find_line_number(
+            &self.sources[span.file as usize].text,
+            &self.insertions,
+            span,
+        )
+    }
+
+    /// Returns `span` or, if it lies in an inserted translation, the part of the algorithm that it translates.
+    pub fn get_written_span(&self, span: Span) -> Span {
+        (self.insertions.iter().find_map(|it| it.find_origin(span))).unwrap_or(span)
+    }
+
+    pub fn get_range(&self, span: Span) -> SourceRange {
+        let (span, source) = (
+            self.get_written_span(span),
+            &self.sources[span.file as usize],
+        );
+        let last_character = self.get_source_text(span).char_indices().next_back();
+        let get_position = |start: u32| {
+            let line_start = source.text[..start as usize]
+                .rsplit('\n')
+                .next()
+                .unwrap_or_default();
+            (
+                self.get_line_number(Span { start, ..span }),
+                line_start.chars().count() as u32 + 1,
+            )
+        };
+        SourceRange {
+            file_name: source.name.clone(),
+            start: get_position(span.start),
+            end: get_position(span.start + last_character.map_or(0, |it| it.0 as u32)),
+        }
+    }
+
+    /// Returns the source `file` without an inserted translation.
+    pub(crate) fn get_stored_source(&self, file: usize) -> SourceFile {
+        let mut source = self.sources[file].clone();
+        if let Some(insertion) = self.insertions.iter().find(|it| it.file as usize == file) {
+            source.text.replace_range(insertion.range.clone(), "");
+        }
+        source
     }
 }

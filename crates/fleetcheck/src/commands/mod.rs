@@ -9,16 +9,21 @@ mod delete;
 mod diff;
 mod export;
 mod init;
+mod mutate;
 mod node;
 mod replay;
 mod report;
 mod runs;
 mod simulate;
 mod suite;
+mod test;
 mod token;
+pub mod translate;
 mod validate;
 mod wait;
 mod worker;
+
+use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
@@ -27,6 +32,7 @@ use fleetcheck_cluster::config::Role;
 
 use crate::console::print_stdout;
 use crate::exit::ExitStatus;
+use crate::tlc::{ToolArguments, run_java, run_tlc};
 
 /// A distributed explicit-state model checker for Murphi and TLA+
 #[derive(Debug, Parser)]
@@ -51,16 +57,26 @@ pub enum Command {
     Check(Box<check::CheckArguments>),
     /// Search for a violation by random walks, at bounds that no check can finish
     Simulate(Box<simulate::SimulateArguments>),
+    /// Break each rule of a model in turn, and show what no property notices
+    Mutate(Box<mutate::MutateArguments>),
     /// Run a counterexample again, on this machine
     Replay(replay::ReplayArguments),
     /// Check that the log of a real system is a behaviour of a model
     Validate(validate::ValidateArguments),
+    /// Test an implementation against a model, through an adapter
+    Test(Box<test::TestArguments>),
     /// Check many models against their expected verdicts
     Suite(suite::SuiteArguments),
     /// Print a saved run, or export its HTML report, schedule or trace
     Report(report::ReportArguments),
     /// Compare two saved runs
     Diff(diff::DiffArguments),
+    /// Check a TLA+ specification with the options, messages and exit codes of TLC
+    Tlc(ToolArguments),
+    /// Stand in for `java`, for the scripts and editors that run the TLA+ tools
+    Java(ToolArguments),
+    /// Write the translation of a PlusCal algorithm into its file
+    Translate(translate::TranslateArguments),
     /// Print a Murphi model in the plain dialect of Rumur
     Export(export::ExportArguments),
     /// Write the outbox model and a suite file
@@ -93,17 +109,22 @@ Examples:
     Completions { shell: Shell },
 }
 
-pub fn run_command(command: Command) -> Result<ExitStatus> {
+pub fn run_command(command: Command) -> Result<ExitCode> {
     let is_node = matches!(command, Command::Coordinator(_) | Command::Worker(_));
     crate::console::start_logging(if is_node { "fleetcheck=info" } else { "off" });
-    match command {
+    let status = match command {
+        Command::Tlc(arguments) => return Ok(run_tlc(&arguments)),
+        Command::Java(arguments) => return Ok(run_java(&arguments)),
         Command::Check(arguments) => check::run_check(&arguments),
         Command::Simulate(arguments) => simulate::run_simulate(&arguments),
+        Command::Mutate(arguments) => mutate::run_mutate(&arguments),
+        Command::Test(arguments) => test::run_test(&arguments),
         Command::Validate(arguments) => validate::run_validate(&arguments),
         Command::Replay(arguments) => replay::run_replay(&arguments),
         Command::Suite(arguments) => suite::run_suite(&arguments),
         Command::Report(arguments) => report::run_report(&arguments),
         Command::Diff(arguments) => diff::run_diff(&arguments),
+        Command::Translate(arguments) => translate::run_translate(&arguments),
         Command::Export(arguments) => export::run_export(&arguments),
         Command::Init(arguments) => init::run_init(&arguments),
         Command::Cluster(command) => cluster::run_cluster(&command),
@@ -116,7 +137,8 @@ pub fn run_command(command: Command) -> Result<ExitStatus> {
         Command::Runs(arguments) => runs::run_runs(&arguments),
         Command::Delete(arguments) => delete::run_delete(&arguments),
         Command::Completions { shell } => print_completions(shell),
-    }
+    };
+    status.map(ExitCode::from)
 }
 
 fn print_completions(shell: Shell) -> Result<ExitStatus> {

@@ -305,14 +305,90 @@ fn an_error_on_an_element_that_a_quantifier_skips_is_a_doubt() {
     }
 }
 
+/// `formula` fails only where `owner = z`, through `Inverse` or `Mixed`.
+#[track_caller]
+fn assert_skipped_error_is_doubt(formula: &str, config: &str, options: &str) {
+    let create_variant = |inverse: &str, other: &str| {
+        let mixed = format!("[key \\in Nodes |-> IF key = owner THEN 1 ELSE {other}]");
+        let formula = formula.replace("Inverse", inverse).replace("Mixed", &mixed);
+        create_late_sandbox(&formula, config)
+    };
+    let sandbox = create_variant("Inverse", r#""x""#);
+    check_main(&sandbox, &format!("{options} --symmetry off"), 1);
+    let result = check_main(&sandbox, &format!("{options} --allow symmetry"), 0);
+    assert_doubt(&result, "symmetry", 4);
+    let total_result = check_main(&create_variant("Weight", "0"), options, 0);
+    assert!(total_result["doubts"].is_null(), "{formula}");
+}
+
 #[test]
-#[should_panic(expected = "the error is hidden")]
-fn known_issue_an_error_on_an_element_that_an_inclusion_skips_is_found() {
-    let formula = r"~(Nodes \subseteq {node \in Nodes \cup Nat : Inverse(node) = 0})";
-    let sandbox = create_late_sandbox(formula, "NEXT Step INVARIANT Formula");
+fn an_error_on_an_element_that_an_inclusion_skips_is_a_doubt() {
+    for formula in [
+        r"~(Nodes \subseteq {node \in Nodes \cup Nat : Inverse(node) = 0})",
+        r"members \notin SUBSET {node \in Nodes \cup Nat : Inverse(node) = 0}",
+        r"~({<<n, Mixed[n]>> : n \in members} \subseteq Nodes \X (2..3))",
+        r"Mixed \notin [Nodes -> 2..3]",
+        r"ENABLED (owner' \in Nodes /\ Inverse(owner') = 1)",
+        r"ENABLED (members' \subseteq Nodes /\ members' # {} /\ \A n \in members' : Inverse(n) = 1)",
+    ] {
+        assert_skipped_error_is_doubt(formula, "NEXT Step INVARIANT Formula", "");
+    }
+}
+
+#[test]
+fn an_error_on_an_item_that_a_comparison_skips_is_a_doubt() {
+    let (invariant, guard) = ("NEXT Step INVARIANT Formula", "NEXT Guarded");
+    for (formula, config) in [
+        (r"Mixed # [n \in Nodes |-> 2]", invariant),
+        (r"Mixed # [n \in Nodes |-> clock[2]]", guard),
+        (r"Mixed \notin {[n \in Nodes |-> 2]}", invariant),
+        (
+            r"Cardinality({<<Mixed>>, <<[n \in Nodes |-> 2]>>}) = 2",
+            guard,
+        ),
+        (
+            r"{Mixed} \cup {[n \in Nodes |-> 2]} # {}",
+            "NEXT Step CONSTRAINT Formula",
+        ),
+        (
+            r"{<<n, Mixed[n]>> : n \in members} # Nodes \X {2}",
+            invariant,
+        ),
+    ] {
+        assert_skipped_error_is_doubt(formula, config, "");
+    }
+}
+
+#[test]
+fn a_sum_that_overflows_in_another_order_is_a_doubt() {
+    let formula = r"LET F[S \in SUBSET Nodes] == IF S = {} THEN 1 ELSE LET n == CHOOSE m \in S : TRUE IN F[S \ {n}] + (IF n = owner THEN LIMIT ELSE 0 - 1) IN F[members] > 0";
+    let create_variant = |limit| {
+        create_late_sandbox(
+            &formula.replace("LIMIT", limit),
+            "NEXT Step INVARIANT Formula",
+        )
+    };
+    let sandbox = create_variant("2147483647");
     check_main(&sandbox, "--symmetry off", 1);
-    let output = sandbox.create_command("check Main.tla").output().unwrap();
-    assert!(!output.status.success(), "the error is hidden");
+    assert_doubt(&check_main(&sandbox, "--allow symmetry", 0), "symmetry", 4);
+    check_main(&create_variant("100000"), "", 0);
+}
+
+#[test]
+#[ignore = "needs the corpus in FLEETCHECK_SHARED"]
+fn an_error_on_an_element_that_a_fold_skips_is_a_doubt() {
+    let library = crate::tla_corpus::get_shared_directory("tla/tlaplus_CommunityModules");
+    let options = format!("--library {}", library.display());
+    for (step, base) in [
+        (r"r \/ Inverse(n) = 1", "FALSE"),
+        (r"r /\ Inverse(n) = 0", "TRUE"),
+        (r"r \cap {Mixed[n]}", "{2}"),
+    ] {
+        let formula = format!(
+            r"LET E == INSTANCE FiniteSetsExt IN {{E!FoldSet(LAMBDA n, r : {step}, {base}, members)}} # {{}}"
+        );
+        assert_skipped_error_is_doubt(&formula, "NEXT Step INVARIANT Formula", &options);
+    }
 }
 
 #[test]
@@ -461,6 +537,21 @@ fn a_view_is_a_doubt_only_if_something_depends_on_what_it_hides() {
             Some(5),
         ),
         (r"sent' \in {sent + 1}", "TRUE", Some(5)),
+        (
+            r"Assert(TRUE, <<sent>>) /\ sent' = sent + 1",
+            "PrintT(sent)",
+            None,
+        ),
+        (
+            r"Assert(TRUE, 1 \div (900000 - sent)) /\ sent' = sent + 1",
+            "TRUE",
+            Some(5),
+        ),
+        (
+            "sent' = sent + 1",
+            r"PrintT(1 \div (900000 - sent))",
+            Some(8),
+        ),
     ] {
         let result = check_main(&create_view_sandbox(action, invariant), "--allow view", 0);
         assert_eq!(
@@ -520,6 +611,19 @@ fn counters_and_histories_that_a_view_hides_are_no_doubt() {
         ),
         ("= <<>>", "(key :> phase) @@ ghost", "ghost"),
         (r#"= "none""#, "[last |-> key]", "phase"),
+        (
+            "= {}",
+            r"ghost \cup {<<key, ticks'>>}",
+            r"{it \in ghost : it[2] > ticks - 3}",
+        ),
+        (
+            "= {}",
+            r#"ghost \cup {[kind |-> "a"], [to |-> {key}]}"#,
+            "{}",
+        ),
+        ("= 0", r"ghost + Cardinality({key, phase})", "ghost - 64"),
+        ("= 0", "Print(ghost + 1, ghost + 1)", "ghost"),
+        ("= 0", "IF ticks' = 3 THEN 0 ELSE ghost", "ticks'"),
     ] {
         assert_eq!(find_ghost_doubt(initial, first, second), None, "{first}");
     }
@@ -571,14 +675,59 @@ fn a_hidden_value_that_decides_whether_an_assignment_fails_is_a_doubt() {
             "IF ticks = 50000 THEN [a |-> 0] ELSE <<>>",
         ),
         (r"\in {0, 1}", "ghost + 1", late_text),
+        ("= 0", "ghost + 40000", "ghost"),
+        ("= 0", "ghost + ticks", "ghost"),
+        ("= 0", r"ghost + 20000 * phase", "ghost"),
+        (
+            "= {}",
+            r"ghost \cup {phase}",
+            r#"IF ticks = 50000 THEN {"a"} ELSE {}"#,
+        ),
+        (
+            "= {}",
+            r"ghost \ {phase}",
+            r#"IF ticks = 50000 THEN {"a"} ELSE {}"#,
+        ),
+        (
+            "= {}",
+            r"IF phase \in ghost THEN {} ELSE ghost",
+            r#"IF ticks = 50000 THEN {"a"} ELSE {}"#,
+        ),
+        (
+            "= {}",
+            r"ghost \cup {[a |-> 1]}",
+            r#"IF ticks = 50000 THEN {[a |-> "a"]} ELSE {}"#,
+        ),
+        (
+            "= <<>>",
+            "(key :> 0) @@ ghost",
+            "IF ticks = 50000 THEN [a |-> 0] ELSE <<>>",
+        ),
+        (
+            "= <<1>>",
+            "[ghost EXCEPT ![1] = 0]",
+            "IF ticks = 50000 THEN [a |-> 0] ELSE <<1>>",
+        ),
+        ("= 0", r"Print(1 \div (50000 - ticks), 0)", "ghost"),
+        (
+            "= 0",
+            r"IF PrintT(1 \div (50000 - ticks)) THEN 0 ELSE 1",
+            "ghost",
+        ),
+        (
+            "= 0",
+            r"IF Assert(TRUE, 1 \div (50000 - ticks)) THEN 0 ELSE 1",
+            "ghost",
+        ),
+        ("= 0", r"IF ticks' = 50000 THEN 1 \div 0 ELSE 0", "ghost"),
+        ("= 0", r"IF UNCHANGED ticks THEN 1 \div 0 ELSE 0", "ghost"),
     ] {
         assert_eq!(find_ghost_doubt(initial, first, second), Some(5), "{first}");
     }
 }
 
 #[test]
-#[should_panic(expected = "the error is hidden")]
-fn known_issue_incomparable_elements_of_a_hidden_set_are_found() {
+fn incomparable_elements_of_a_hidden_set_are_found() {
     let body = r#"VARIABLES phase, seen, ticks
 Init == phase = 0 /\ seen = {1} /\ ticks = 0
 Next == phase' = 1 - phase /\ ticks' = ticks + 1 /\ seen' = seen \cup (IF ticks = 20000 THEN {"a"} ELSE {})

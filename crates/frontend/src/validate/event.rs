@@ -4,15 +4,14 @@ use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
 use super::keys::Line;
-use super::pattern::{Expectation, Omission, Scope, split_name};
+use super::pattern::{Expectation, MatchOptions, split_name};
 use super::tape::{Kind, Pattern, Tape};
 use crate::catalog::{Catalog, Catalogs};
 use crate::{Firing, Interpreter, Notation, Outline, Selector, Value, format_path};
 
-pub(super) const PARTIAL_OBJECT_ADVICE: &str =
-    "to log only a part, use such paths as keys, or give --allow partial-object";
+const PARTIAL_OBJECT_ADVICE: &str = r#"if the object is partial on purpose, add "...": "..." to it, or give --allow partial-object"#;
 
-pub(super) struct Event<'a> {
+pub(crate) struct Event<'a> {
     /// Whether all `actions` are start states, with which a new behaviour begins.
     pub is_start: bool,
     has_rule_name: bool,
@@ -20,15 +19,15 @@ pub(super) struct Event<'a> {
     /// The line names no step, so the state may have stayed as it was.
     pub may_stutter: bool,
     pub fields: Vec<Field<'a>>,
+    match_options: MatchOptions,
 }
 
 /// The value after the step, at `path` within `variable`.
-pub(super) struct Field<'a> {
+pub(crate) struct Field<'a> {
     pub variable: usize,
     pub path: &'a str,
     /// Its key is the variable's name and `path`.
-    pub pattern: Pattern<'a>,
-    omission: Omission<'a>,
+    pub(super) pattern: Pattern<'a>,
 }
 
 impl PartialEq for Field<'_> {
@@ -48,7 +47,7 @@ struct Action<'a> {
 }
 
 /// The names that a log may use.
-pub(super) struct Names<'m> {
+pub(crate) struct Names<'m> {
     outline: &'m Outline,
     catalogs: Catalogs<'m>,
     enclosing_actions: Catalog<'m>,
@@ -56,13 +55,16 @@ pub(super) struct Names<'m> {
     /// The start states and the rules that have a name.
     declarations: FxHashMap<&'m str, [Vec<usize>; 2]>,
     pub all_rules: Vec<usize>,
-    /// By variable, the value that it has in all start states.
-    pub initial_values: Vec<Option<Value>>,
-    allows_partial_objects: bool,
+    match_options: MatchOptions,
 }
 
 impl<'m> Names<'m> {
-    pub fn new(interpreter: &'m impl Interpreter, allows_partial_objects: bool) -> Self {
+    /// Messages call the origin of the lines `source_name`.
+    pub fn new(
+        interpreter: &'m impl Interpreter,
+        allows_partial_objects: bool,
+        source_name: &'static str,
+    ) -> Self {
         let outline = interpreter.get_outline();
         let mut declarations = FxHashMap::<_, [Vec<usize>; 2]>::default();
         let actions = outline.rules.iter().chain(&outline.enclosing_actions);
@@ -88,8 +90,11 @@ impl<'m> Names<'m> {
                 .collect(),
             declarations,
             all_rules: (0..outline.rules.len()).collect(),
-            initial_values: list_initial_values(interpreter),
-            allows_partial_objects,
+            match_options: MatchOptions {
+                notation: outline.notation,
+                allows_partial_objects,
+                source_name,
+            },
         }
     }
 
@@ -113,8 +118,8 @@ impl<'m> Names<'m> {
                 ("rule", Kind::Text(rule)) => {
                     line.rule.is_none() && self.find_declarations(rule).is_ok()
                 }
-                ("parameters", Kind::Object) => line.parameters.is_none(),
-                ("state", Kind::Object) => {
+                ("parameters", Kind::Object { .. }) => line.parameters.is_none(),
+                ("state", Kind::Object { .. }) => {
                     line.state.is_none() && value.list_children().any(is_variable)
                 }
                 _ => false,
@@ -129,7 +134,10 @@ impl<'m> Names<'m> {
     }
 
     /// Returns `None` for a line that says nothing about the model.
-    pub fn resolve_line<'a>(&'a self, line: &'a Line<'a>) -> Result<Option<Event<'a>>, String> {
+    pub(super) fn resolve_line<'a>(
+        &'a self,
+        line: &'a Line<'a>,
+    ) -> Result<Option<Event<'a>>, String> {
         self.check_similar_keys(line)?;
         let (parameters, state) = (
             get_entries("parameters", &line.parameters)?,
@@ -162,7 +170,26 @@ impl<'m> Names<'m> {
             actions,
             may_stutter: rule.is_none() && !has_parameters,
             fields: self.resolve_fields(state)?,
+            match_options: self.match_options,
         }))
+    }
+
+    /// Calls `visit` with the event of the object `line`.
+    pub fn resolve_json<T>(
+        &self,
+        line: &serde_json::Value,
+        visit: impl FnOnce(&Event) -> T,
+    ) -> Result<T, String> {
+        let text = line.to_string();
+        let line: Line = serde_json::from_str(&text).map_err(|error| error.to_string())?;
+        Ok(visit(&self.resolve_line(&line)?.unwrap_or(Event {
+            is_start: false,
+            has_rule_name: false,
+            actions: Vec::new(),
+            may_stutter: true,
+            fields: Vec::new(),
+            match_options: self.match_options,
+        })))
     }
 
     fn resolve_fields<'a>(
@@ -183,13 +210,6 @@ impl<'m> Names<'m> {
                 variable,
                 path,
                 pattern,
-                omission: match self.allows_partial_objects {
-                    true => Omission::Allowed,
-                    false => Omission::OfVariable {
-                        initial_value: self.initial_values[variable].as_ref(),
-                        fixed_depth: self.outline.fixed_depths[variable],
-                    },
-                },
             });
         }
         Ok(fields)
@@ -222,28 +242,13 @@ impl<'m> Names<'m> {
                 .domain
                 .iter()
                 .flatten();
-            let indexes = domain.positions(|value| pattern.matches_value(value, self.outline));
+            let indexes =
+                domain.positions(|value| pattern.matches_value(value, self.match_options));
             action.selection[position] = indexes.exactly_one().ok();
             action.parameters.push((position, pattern));
         }
         Some(action)
     }
-}
-
-fn list_initial_values(interpreter: &impl Interpreter) -> Vec<Option<Value>> {
-    let outline = interpreter.get_outline();
-    let firings = (0..outline.start_states.len())
-        .flat_map(|index| interpreter.fire_declaration(index, &[], None))
-        .collect_vec();
-    let states = firings.iter().filter_map(Firing::get_successor);
-    let find_value = |variable| {
-        let first = states.clone().next()?;
-        (states
-            .clone()
-            .all(|it| interpreter.has_equal_variable(it, first, variable)))
-        .then(|| interpreter.read_variable(first, variable))
-    };
-    (0..outline.variables.len()).map(find_value).collect()
 }
 
 /// Lists the members of the object that a line has under `key`.
@@ -252,7 +257,7 @@ fn get_entries<'a>(
     tape: &'a Option<Tape<'a>>,
 ) -> Result<impl Iterator<Item = Pattern<'a>> + Clone + use<'a>, String> {
     match tape.as_ref().map(Tape::get_root) {
-        Some(pattern) if !matches!(pattern.get_kind(), Kind::Object) => {
+        Some(pattern) if !matches!(pattern.get_kind(), Kind::Object { .. }) => {
             Err(format!("{key:?} is {pattern}, expected an object"))
         }
         object => Ok(object.into_iter().flat_map(Pattern::list_children)),
@@ -277,7 +282,6 @@ impl<'a> Event<'a> {
         source: Option<&I::State>,
         mut visit: impl FnMut(usize, Firing<I::State>),
     ) {
-        let outline = interpreter.get_outline();
         for action in self
             .actions
             .iter()
@@ -286,7 +290,7 @@ impl<'a> Event<'a> {
             let has_arguments = |arguments: &[Value]| {
                 action.parameters.iter().all(|&(position, pattern)| {
                     (arguments.get(position))
-                        .is_none_or(|argument| pattern.matches_value(argument, outline))
+                        .is_none_or(|argument| pattern.matches_value(argument, self.match_options))
                 })
             };
             for firing in interpreter.fire_instances(
@@ -327,7 +331,7 @@ impl<'a> Event<'a> {
             let is_repeated =
                 interpreter.has_equal_variable(state, previous_state, fields[0].variable)
                     && previous_fields == Some(fields);
-            is_repeated || compare_fields(interpreter, state, fields).is_none()
+            is_repeated || compare_fields(interpreter, state, fields, self.match_options).is_none()
         })
     }
 
@@ -340,7 +344,8 @@ impl<'a> Event<'a> {
         let mut end = 0;
         self.group_fields().find_map(|fields| {
             end += fields.len();
-            let (index, difference) = compare_fields(interpreter, state, fields)?;
+            let (index, difference) =
+                compare_fields(interpreter, state, fields, self.match_options)?;
             Some((end - fields.len() + index, difference))
         })
     }
@@ -378,7 +383,7 @@ impl<'a> Event<'a> {
             };
             let find_position = |arguments: &[Value]| {
                 let mut mismatches = action.parameters.iter().filter(|&&(position, pattern)| {
-                    (arguments.get(position)).is_some_and(|it| !pattern.matches_value(it, outline))
+                    (arguments.get(position)).is_some_and(|it| !pattern.matches_value(it, self.match_options))
                 });
                 let &(position, _) = mismatches.clone().next()?;
                 mismatches.all(|it| lacks_value(arguments, it.0)).then_some(position)
@@ -413,15 +418,12 @@ fn compare_fields<I: Interpreter>(
     interpreter: &I,
     state: &I::State,
     fields: &[Field],
+    options: MatchOptions,
 ) -> Option<(usize, String)> {
     let (outline, variable) = (interpreter.get_outline(), fields.first()?.variable);
     let value = &interpreter.read_variable(state, variable);
-    let scope = Scope {
-        outline,
-        omission: fields[0].omission,
-    };
     (fields.iter().enumerate()).find_map(|(index, &Field { path, pattern, .. })| {
-        let mismatch = pattern.compare_at(path, value, scope).err()?;
+        let mismatch = pattern.compare_at(path, value, options).err()?;
         let root = Selector::Field(outline.variables[variable][..].into());
         let selectors =
             (mismatch.parents.iter().rev()).map(|(value, index)| value.get_selector(*index));
@@ -429,15 +431,15 @@ fn compare_fields<I: Interpreter>(
             &std::iter::once(root).chain(selectors).collect_vec(),
             outline.notation,
         );
-        let actual = mismatch.actual.format_text(outline.notation);
+        let (actual, source_name) = (mismatch.actual.format_text(outline.notation), options.source_name);
         Some((
             index,
             match mismatch.expected {
                 Expectation::Pattern(expected) => {
-                    format!("{field} is {actual} in the model, but {expected} in the log")
+                    format!("{field} is {actual} in the model, but {expected} in {source_name}")
                 }
                 Expectation::Absence => {
-                    format!("{field} is {actual} in the model, but missing in the log; {PARTIAL_OBJECT_ADVICE}")
+                    format!("{field} is {actual} in the model, but missing in {source_name}; {PARTIAL_OBJECT_ADVICE}")
                 }
                 Expectation::Component(name) => {
                     format!("{field} has no component {name:?} in the model")

@@ -2,6 +2,7 @@
 //! lowering.
 
 mod actions;
+mod applied_key;
 mod binders;
 mod causes;
 mod enabled;
@@ -12,11 +13,12 @@ mod functions;
 mod guarded_calls;
 mod set_cache;
 mod sets;
-mod steps;
+pub(crate) mod steps;
 mod text;
 mod unchanged;
 mod validation;
 
+pub use applied_key::AppliedKey;
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
 use fleetcheck_model::CancellationToken;

@@ -72,11 +72,11 @@ pub struct WireAgreement {
 }
 
 impl WireAgreement {
-    /// Creates an agreement without parts, which follows the members' `last_generation`.
-    pub fn new(last_generation: u32) -> Self {
+    /// Returns the agreement of a new epoch. Members may have different values of the last generation.
+    pub fn into_next_generation(self) -> Self {
         Self {
-            generation: last_generation + 1,
-            ..Self::default()
+            generation: self.generation + 1,
+            ..self
         }
     }
 

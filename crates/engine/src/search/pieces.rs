@@ -24,6 +24,8 @@ const LONE_PIECE_MICROS: u64 = 10_000_000;
 const MIN_BARRIERS_PER_COMMIT: u64 = 50;
 /// A level that is not closed yet is expected to grow like the last one, within these factors.
 const GROWTH_RANGE: (f64, f64) = (0.5, 4.0);
+/// Closing and sorting a level takes about a tenth of the time that expanding it does.
+const MIN_LONG_LEVEL_PIECE_COUNT: u32 = 12;
 /// The chains of the previous sharding are kept for this many saves.
 const RETAINED_SAVE_COUNT: u32 = 5;
 
@@ -33,7 +35,7 @@ pub struct PieceSchedule {
     /// An estimate until the first piece has been expanded.
     entry_count: u64,
     /// In the last piece, on all members together.
-    micros_per_entry: Option<f64>,
+    pub micros_per_entry: Option<f64>,
     has_slices: bool,
     /// The sums over the pieces so far. `expanded` is `None` unless they begin with the level.
     pub expanded: Option<CountChecksum>,
@@ -45,6 +47,11 @@ pub struct PieceSchedule {
 }
 
 impl PieceSchedule {
+    /// Whether the closing of the next level is likely to outlast a piece, so that its candidates are saved first.
+    pub fn is_level_long(&self) -> bool {
+        self.piece_count >= MIN_LONG_LEVEL_PIECE_COUNT
+    }
+
     /// Starts `level` at the fraction `from`.
     pub fn start_level(&mut self, level: u32, from: u32, ledger: &Ledger) {
         let entry_count = match ledger.levels.get_recent_levels() {

@@ -1,6 +1,5 @@
 //! What members report about a round. Merging is associative and commutative.
 
-use std::cmp::max_by_key;
 use std::collections::BTreeSet;
 use std::ops::{AddAssign, SubAssign};
 
@@ -8,7 +7,7 @@ use fleetcheck_flat::NewValues;
 use fleetcheck_liveness::LeastState;
 use serde::{Deserialize, Serialize};
 
-use super::distribution::DistributionProposal;
+use super::distribution::{DistributionProposal, EncodingSchedule, WireAgreement};
 use super::findings::Findings;
 use super::holders::Location;
 use super::ledger::Ledger;
@@ -124,8 +123,10 @@ impl Report {
 pub struct InventoryReport {
     pub ledger: Ledger,
     pub planning: Box<PlanningSchedule>,
-    /// The greatest generation of agreed ids.
-    pub wire_generation: u32,
+    /// The one of the greatest generation.
+    pub wire: Box<WireAgreement>,
+    /// Those of the member with `ledger`.
+    pub estimates: Estimates,
     /// Those that the ledgers of the greatest strategy name.
     pub shardings: BTreeSet<Sharding>,
     pub members: Vec<MemberInventory>,
@@ -143,6 +144,15 @@ pub struct MemberInventory {
     pub fingerprint: u64,
 }
 
+/// What an epoch has measured, and the next would otherwise need several pieces to learn.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Estimates {
+    pub micros_per_entry: Option<f64>,
+    pub costs: Costs,
+    pub may_steal: bool,
+    pub encoding: EncodingSchedule,
+}
+
 /// What a member holds of one shard.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ChainInventory {
@@ -156,7 +166,9 @@ impl InventoryReport {
     fn merge(&mut self, mut other: Self) {
         self.members.append(&mut other.members);
         *self.planning = std::mem::take(&mut *self.planning).select_latest(*other.planning);
-        self.wire_generation = self.wire_generation.max(other.wire_generation);
+        if self.wire.generation < other.wire.generation {
+            self.wire = other.wire;
+        }
         if self.ledger.strategy < other.ledger.strategy {
             self.shardings.clear();
         }
@@ -175,7 +187,12 @@ impl InventoryReport {
             let shardings = (ledger.previous_sharding.clone(), ledger.sharding.clone());
             (ledger.strategy.clone(), progress, shardings)
         };
-        self.ledger = max_by_key(std::mem::take(&mut self.ledger), other.ledger, get_rank);
+        let has_rate = |estimates: &Estimates| estimates.micros_per_entry.is_some();
+        if (get_rank(&self.ledger), has_rate(&self.estimates))
+            < (get_rank(&other.ledger), has_rate(&other.estimates))
+        {
+            (self.ledger, self.estimates) = (other.ledger, other.estimates);
+        }
     }
 }
 

@@ -88,6 +88,8 @@ pub struct LevelStep {
     pub to: u32,
     /// No other piece of the level precedes it in this epoch, so the states have no numbers yet.
     pub is_first: bool,
+    /// The shards save their candidates before they close the level.
+    pub follows_long_level: bool,
     /// The ledger has the piece already, so its states need no checks.
     pub is_replay: bool,
     pub is_stealing: bool,

@@ -289,7 +289,8 @@ impl<S: StateSpace> ShardExecutor<S> {
         Ok(InventoryReport {
             ledger: ledger.clone(),
             planning: input.search.planning.clone().into(),
-            wire_generation: input.search.wire.generation,
+            wire: input.search.wire.clone().into(),
+            estimates: input.search.get_estimates(),
             shardings: shardings.cloned().collect(),
             members: vec![MemberInventory {
                 index: input.member,

@@ -45,6 +45,12 @@ pub fn run_step<S: StateSpace>(
     numbers: &mut LevelNumbers,
 ) -> RoundResult<StepResult> {
     let (destinations, space) = (round.destinations, round.destinations.space);
+    let piece = input.search.step.get_piece();
+    if piece.is_some_and(|it| it.follows_long_level)
+        && !matches!(input.search.step, RoundStep::Commit { .. })
+    {
+        round.save_shards()?;
+    }
     if input.search.step.closes_next_level() {
         level::close_shards(round, input.search.ledger.get_level_count())?;
     }

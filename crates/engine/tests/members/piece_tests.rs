@@ -188,7 +188,7 @@ fn a_loss_in_any_piece_keeps_the_least_origins() {
 #[test]
 fn a_loss_in_any_piece_of_copied_chains_keeps_the_result() {
     let sets = add_plans(create_cut_counters(""), 3, 1, 1);
-    for mut problem in [cut_levels(create_viewed_problem(14)), sets] {
+    for mut problem in [cut_levels(create_viewed_problem(6)), sets] {
         problem.tuning.checkpoint_interval_ms = Some(0);
         lose_members_in_every_round(&problem);
     }

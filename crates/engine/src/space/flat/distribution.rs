@@ -21,7 +21,7 @@ const BATCH_LENGTH: usize = 16;
 #[derive(Default)]
 pub struct Distribution {
     pub key: KeyBits,
-    /// By generation. Earlier ones decode the batches in flight and those of the sender log.
+    /// By generation. The previous one decodes the batches in flight.
     codecs: BTreeMap<u32, WireCodec>,
     generation: u32,
 }
@@ -30,6 +30,7 @@ impl Distribution {
     pub fn adopt_agreement(&mut self, key: &KeyBits, agreement: &WireAgreement) {
         self.key.clone_from(key);
         self.generation = agreement.generation;
+        (self.codecs).retain(|generation, _| generation + 1 >= agreement.generation);
         (self.codecs.entry(self.generation).or_default()).add_values(&agreement.parts);
     }
 

@@ -29,11 +29,8 @@ impl Member {
             directory.path().into(),
             Some(disk_limit),
         ));
-        let storage = Storage {
-            budget: Arc::new(MemoryBudget::new(&Resources::new(1, 1 << 30), None)),
-            directory: Some(Arc::clone(&run_directory)),
-            chains: ChainStore::new(Some(run_directory)),
-        };
+        let budget = MemoryBudget::new(&Resources::new(1, 1 << 30), None);
+        let storage = Storage::new(budget, Some(run_directory));
         Self {
             copier: Copier::new(&storage),
             storage,

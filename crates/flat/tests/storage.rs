@@ -55,19 +55,16 @@ fn table_agrees_with_a_hash_set_while_it_grows_widens_and_shrinks() {
             }
             assert_eq!(table.get_key_count(), expected.len());
         }
-        let (mut visited, mut bytes) = (Vec::new(), Vec::new());
+        let mut visited = Vec::new();
         table
             .visit_keys(|keys| visited.extend(keys.words.chunks(keys.stride).map(<[u64]>::to_vec)));
         assert_eq!(visited.len(), expected.len());
         assert_eq!(HashSet::from_iter(visited), expected, "seed {seed}");
-        table.write_bytes(&mut bytes);
-        let mut copy = KeyTable::read_bytes(widths.len(), &bytes).unwrap();
-        assert!(KeyTable::read_bytes(widths.len(), &bytes[..bytes.len() - 1]).is_none());
         for key in &drawn {
-            let is_removed = copy.remove_keys(Rows::new(key, key.len()), scratch);
+            let is_removed = table.remove_keys(Rows::new(key, key.len()), scratch);
             assert_eq!(is_removed, expected.remove(key), "seed {seed}");
         }
-        assert_eq!(copy.get_key_count(), 0);
+        assert_eq!(table.get_key_count(), 0);
     }
 }
 
@@ -86,9 +83,6 @@ fn a_table_of_dense_keys_takes_one_bit_per_possible_key_until_it_widens() {
         [(); 2].map(|()| table.remove_keys(Rows::new(&removed, 1), scratch)),
         [true, false]
     );
-    let mut bytes = Vec::new();
-    table.write_bytes(&mut bytes);
-    let mut table = KeyTable::read_bytes(1, &bytes).unwrap();
     keys.push(1 << 40);
     assert_eq!(
         table.insert_keys(Rows::new(&[3, 1 << 40], 1), [0].into_iter(), scratch),

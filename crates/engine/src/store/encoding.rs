@@ -14,6 +14,7 @@ use crate::EngineError;
 use crate::error::{RoundResult, describe_error};
 use crate::space::StateSpace;
 
+const MIN_BLOCK_LENGTH: usize = 32;
 /// Longer blocks are hardly smaller per row.
 const MAX_BLOCK_LENGTH: usize = 1 << 15;
 /// Bounds the values of a block of large states.
@@ -47,7 +48,7 @@ pub fn get_block_length(space: &impl StateSpace, budget: &MemoryBudget) -> usize
     };
     (budget.get_merge_bytes() as usize / (BLOCKS_PER_MERGE * estimate_row_bytes(&format)))
         .min(MAX_BLOCK_WORDS / (format.word_count + format.payload_length))
-        .clamp(4, MAX_BLOCK_LENGTH)
+        .clamp(MIN_BLOCK_LENGTH, MAX_BLOCK_LENGTH)
 }
 
 /// Cuts `rows` into blocks of equal lengths, of at most `max_length`.

@@ -17,6 +17,7 @@ use crate::space::{KeyForm, StateSpace};
 const MAX_INCLUDED_COUNT: usize = 16;
 /// The memory of a window with its copies, as a multiple of that of its rows.
 const WINDOW_FACTOR: usize = 6;
+const MIN_WINDOW_LENGTH: usize = 128;
 /// A longer window leaves the processor's cache.
 const MAX_WINDOW_LENGTH: usize = 1 << 17;
 
@@ -110,7 +111,7 @@ impl<'a, S: StateSpace> SectionMerger<'a, S> {
         });
         let row_bytes = WINDOW_FACTOR * estimate_row_bytes(&self.format);
         let window_length = self.storage.budget.get_merge_bytes() as usize / row_bytes;
-        let window_length = window_length.min(MAX_WINDOW_LENGTH);
+        let window_length = window_length.clamp(MIN_WINDOW_LENGTH, MAX_WINDOW_LENGTH);
         let mut merger = Merger::new(
             self.format.clone(),
             self.rank_length,

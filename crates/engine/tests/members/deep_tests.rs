@@ -55,12 +55,13 @@ fn a_further_level_adds_less_than_a_byte_to_reports_and_the_log() {
 fn a_recovery_resumes_within_a_compressed_page() {
     let problem = create_deep_problem(70_000, u64::MAX);
     let mut cluster = Cluster::new(&problem, 1);
-    cluster.run_until(|cluster| count_ledger_levels(&cluster.committed) > 55_000);
-    cluster.members[0].engine.clear_checkpoint_interval();
-    cluster.run_round().unwrap();
-    let path = cluster.list_files(0, "segment").remove(0);
-    let segment = std::fs::File::options().write(true).open(path).unwrap();
-    (segment.set_len(segment.metadata().unwrap().len() / 10 * 7)).unwrap();
+    for level_count in [35_000, 55_000] {
+        cluster.run_until(|cluster| count_ledger_levels(&cluster.committed) > level_count);
+        cluster.members[0].engine.save_checkpoint();
+    }
+    let path = cluster.list_files(0, "levels").remove(0);
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    file.set_len(file.metadata().unwrap().len() - 1).unwrap();
     cluster.restart_members();
     cluster.expect_result(&search_alone(&problem));
     let round_count = cluster.phases.len();
@@ -88,13 +89,13 @@ fn a_page_that_differs_from_the_log_is_an_internal_error() {
 }
 
 #[test]
-fn a_deep_search_moves_through_spilled_inboxes_and_indexes() {
+fn a_deep_search_moves_through_spilled_inboxes_and_sections() {
     let mut problem = create_deep_problem(35_000, 20);
     let expected = search_alone(&problem);
     problem.hooks.spill_threshold = Some(1 << 20);
     let mut cluster = Cluster::new(&problem, 2);
     cluster.run_until(|cluster| cluster.get_phase() == "auditing");
-    assert!(!cluster.list_files(1, "index").is_empty());
+    assert!(!cluster.list_files(1, "levels").is_empty());
     cluster.expect_result(&expected);
 }
 

@@ -1,4 +1,4 @@
-//! Checkpoints, sender logs and spill files, intact and damaged.
+//! Chains, manifests and spill files, intact and damaged.
 
 use std::fs;
 use std::path::Path;
@@ -86,20 +86,20 @@ fn a_checkpoint_that_becomes_due_during_liveness_saves_the_last_level() {
     (cluster.members.iter()).for_each(|member| member.engine.clear_checkpoint_interval());
     assert_eq!(cluster.run_round().unwrap(), None);
     assert_eq!(cluster.get_phase(), "liveness");
-    assert_eq!(resume_search(&mut cluster, &problem), 1);
+    assert_eq!(resume_search(&mut cluster, &problem), 0);
 }
 
 #[test]
-fn damaged_segments_and_manifests_are_recomputed() {
+fn damaged_chains_and_manifests_are_recomputed() {
     let problem = create_plain_problem();
     for damage in DAMAGES {
         let mut cluster = save_levels(&problem, SAVED_LEVEL_COUNT);
-        damage_files(&cluster, "segment", damage);
+        damage_files(&cluster, "levels", damage);
         assert!(resume_search(&mut cluster, &problem) > 1);
 
         let mut cluster = save_levels(&problem, SAVED_LEVEL_COUNT);
         damage(&cluster.list_files(1, "manifest")[0]);
-        assert_eq!(resume_search(&mut cluster, &problem), SAVED_LEVEL_COUNT);
+        assert!(resume_search(&mut cluster, &problem) <= 1);
     }
 }
 
@@ -108,7 +108,7 @@ fn files_of_another_time_or_member_never_change_the_result() {
     let problem = create_plain_problem();
     for other_level_count in [4, SAVED_LEVEL_COUNT, 14] {
         let other = save_levels(&problem, other_level_count);
-        for (pattern, member_shift) in [("segment", 0), ("manifest", 0), ("manifest", 1), ("", 1)] {
+        for (pattern, member_shift) in [("levels", 0), ("deltas", 0), ("deltas", 1), ("manifest", 0), ("manifest", 1), ("", 1)] {
             let mut cluster = save_levels(&problem, SAVED_LEVEL_COUNT);
             copy_files(&other, &cluster, pattern, member_shift);
             resume_search(&mut cluster, &problem);
@@ -180,13 +180,13 @@ fn a_directory_that_is_removed_during_the_search_is_created_again() {
 fn damaged_spill_files_are_recomputed() {
     let problem = create_spilling_problem();
     let expected = search_alone(&problem);
-    for (index, pattern) in ["table", "inbox", "batches"].into_iter().enumerate() {
+    for (index, pattern) in ["levels", "blocks", "deltas"].into_iter().enumerate() {
         for damage in [DAMAGES[0], DAMAGES[1 + index]] {
             let mut cluster = Cluster::new(&problem, 2);
             cluster.run_levels(SAVED_LEVEL_COUNT);
             damage_files(&cluster, pattern, damage);
             cluster.expect_result(&expected);
-            assert!(cluster.count_rounds("rebuilding") > 0, "{pattern}");
+            assert!(cluster.count_rounds("starting") > 1, "{pattern}: {:?}", cluster.phases);
         }
     }
 }
@@ -199,7 +199,7 @@ fn a_damaged_file_of_the_liveness_graph_is_recomputed() {
         cluster.run_until(|cluster| cluster.count_rounds("liveness") == 1);
         damage_files(&cluster, "liveness", *damage);
         cluster.expect_result(&search_alone(&problem));
-        assert!(cluster.count_rounds("rebuilding") > 0);
+        assert!(cluster.count_rounds("starting") > 1, "{:?}", cluster.phases);
         // A member keeps its graph until its engine is dropped.
         let paths = cluster.list_files(0, "liveness");
         cluster.members.clear();
@@ -220,7 +220,7 @@ fn a_wiped_directory_in_any_phase_is_recomputed() {
         cluster.run_until(|cluster| cluster.get_phase() == phase);
         damage_files(&cluster, "", DAMAGES[0]);
         cluster.expect_result(&search_alone(&problem));
-        assert_eq!(cluster.count_rounds("rebuilding"), cluster.count_levels());
+        assert!(cluster.count_rounds("rebuilding") >= cluster.count_levels());
     }
 }
 
@@ -289,16 +289,15 @@ fn finish_within_limit(cluster: &mut Cluster, disk_limit: u64) -> Result<Summary
 }
 
 #[test]
-fn the_disk_limit_first_drops_accelerators_and_then_ends_the_search() {
+fn the_disk_limit_first_stops_checkpoints_and_then_ends_the_search() {
     const DISK_LIMIT: u64 = 12_000;
     let mut problem = create_plain_problem();
     problem.tuning.checkpoint_interval_ms = Some(0);
     let mut cluster = create_limited_cluster(&problem, DISK_LIMIT);
     cluster.run_levels(3);
-    assert!(!cluster.list_files(0, "sent").is_empty());
+    assert!(!cluster.list_files(0, "levels").is_empty());
     let summary = finish_within_limit(&mut cluster, DISK_LIMIT).unwrap();
     assert_same_result(&summary, &search_alone(&problem));
-    assert!(cluster.list_files(0, "sent").is_empty());
 
     let mut cluster = create_limited_cluster(&create_spilling_problem(), DISK_LIMIT);
     assert_exhausted(
@@ -378,13 +377,13 @@ fn a_memory_limit_below_the_charged_bytes_names_the_memory() {
 }
 
 #[test]
-fn a_sole_shard_spills_only_its_history() {
+fn a_sole_shard_of_few_levels_becomes_cold() {
     let mut problem = create_spilling_problem();
     (problem.tuning.widening_threshold, problem.full_width) = (Some(u64::MAX), false);
     let mut cluster = Cluster::new(&problem, 1);
     cluster.run_until(|cluster| cluster.get_phase() == "liveness");
-    let file_counts = ["segment", "table"].map(|extension| cluster.list_files(0, extension).len());
-    assert_eq!(file_counts, [1, 0]);
+    let file_counts = ["levels", "blocks", "archive"].map(|it| cluster.list_files(0, it).len());
+    assert!(matches!(file_counts, [1, (1..), 0]), "{file_counts:?}");
     cluster.expect_result(&search_alone(&problem));
 }
 

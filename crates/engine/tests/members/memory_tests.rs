@@ -30,10 +30,11 @@ fn skew_shards(mut problem: Problem) -> Problem {
     problem
 }
 
-fn count_partition_files(cluster: &Cluster) -> usize {
+/// Counts the files of summaries, which only cold shards have.
+fn count_summary_files(cluster: &Cluster) -> usize {
     let members = 0..cluster.members.len();
     members
-        .map(|member| cluster.list_files(member, ".table-").len())
+        .map(|member| cluster.list_files(member, "blocks").len())
         .sum()
 }
 
@@ -43,10 +44,10 @@ fn a_shard_larger_than_the_memory_limit_is_searched_within_it() {
     let mut cluster = Cluster::new(&problem, 0);
     (0..2).for_each(|_| cluster.add_member(|resources| resources.memory_limit = 4 << 20));
     cluster.expect_result(&search_alone(&problem));
-    assert!(count_partition_files(&cluster) > 1);
+    assert!(count_summary_files(&cluster) > 0);
 }
 
-fn create_partitioned_problem() -> Problem {
+fn create_cold_problem() -> Problem {
     let mut problem = skew_shards(create_counters(FAILING_LIVENESS, Tuning::default()));
     problem.hooks.spill_threshold = Some(32 << 10);
     problem.hooks.enabled.push(Hook::RandomCodecs);
@@ -54,30 +55,30 @@ fn create_partitioned_problem() -> Problem {
 }
 
 #[test]
-fn a_loss_in_any_round_keeps_the_result_of_partitioned_shards() {
-    let mut problem = create_partitioned_problem();
+fn a_loss_in_any_round_keeps_the_result_of_cold_shards() {
+    let mut problem = create_cold_problem();
     lose_members_in_every_round(&problem);
     problem.tuning.rebalance_threshold = Some(200);
     assert!(lose_members_in_every_round(&problem).contains("rebalancing"));
 }
 
 #[test]
-fn a_partitioned_shard_is_restored_from_its_checkpoint() {
-    let problem = create_partitioned_problem();
+fn a_cold_shard_is_restored_from_its_checkpoint() {
+    let problem = create_cold_problem();
     let mut cluster = save_levels(&problem, 12);
-    assert!(count_partition_files(&cluster) > 1);
+    assert!(count_summary_files(&cluster) > 0);
     assert_eq!(resume_search(&mut cluster, &problem), 1);
 }
 
 #[test]
-fn damaged_partitions_are_recomputed() {
-    let problem = create_partitioned_problem();
+fn damaged_summaries_are_recomputed() {
+    let problem = create_cold_problem();
     for damage in &DAMAGES[..3] {
         let mut cluster = Cluster::new(&problem, 2);
         cluster.run_levels(10);
-        damage_files(&cluster, ".table-", *damage);
+        damage_files(&cluster, "blocks", *damage);
         cluster.expect_result(&search_alone(&problem));
-        assert!(cluster.count_rounds("rebuilding") > 0);
+        assert!(cluster.count_rounds("starting") > 1, "{:?}", cluster.phases);
     }
 }
 

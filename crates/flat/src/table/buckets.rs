@@ -35,7 +35,6 @@ const fn compute_bucket_size(entry_bytes: usize) -> (usize, usize) {
 pub struct Geometry {
     pub shape: RecordShape,
     /// The argument of `new`.
-    pub min_slot_count: usize,
     pub bucket_count: usize,
     pub slots_per_bucket: usize,
     pub remainder_bytes: usize,
@@ -53,7 +52,6 @@ impl Geometry {
         let bucket_count = slot_count.div_ceil(slots_per_bucket).max(1);
         Self {
             shape,
-            min_slot_count: slot_count,
             bucket_count,
             slots_per_bucket,
             remainder_bytes,

@@ -29,17 +29,6 @@ impl DenseSet {
         }
     }
 
-    pub fn read_bytes(shape: RecordShape, bytes: &[u8]) -> Option<Self> {
-        (bytes.len() == 1 << (shape.mixer.width - 3)).then(|| {
-            let words: Vec<u64> = bytemuck::pod_collect_to_vec(bytes);
-            Self {
-                mixer: shape.mixer,
-                record_count: words.iter().map(|word| word.count_ones() as usize).sum(),
-                words,
-            }
-        })
-    }
-
     /// Returns the word that holds the bit of `record`, and the mask of that bit.
     #[inline(always)]
     fn find_bit(&mut self, record: u64) -> (&mut u64, u64) {
@@ -99,9 +88,5 @@ impl RecordSet for DenseSet {
             }
         }
         ControlFlow::Continue(())
-    }
-
-    fn write_bytes(&self, bytes: &mut Vec<u8>) {
-        bytes.extend(bytemuck::cast_slice(&self.words));
     }
 }

@@ -29,18 +29,6 @@ impl IndexedSet {
         set
     }
 
-    pub fn read_bytes(shape: RecordShape, bytes: &[u8]) -> Option<Self> {
-        let record_bytes = 8 * shape.get_length();
-        let mut set = bytes
-            .len()
-            .is_multiple_of(record_bytes)
-            .then(|| Self::new(shape, bytes.len() / record_bytes))?;
-        for bytes in bytes.chunks(BLOCK_LENGTH * record_bytes) {
-            set.append_records(&bytemuck::pod_collect_to_vec(bytes));
-        }
-        Some(set)
-    }
-
     #[inline(always)]
     fn get_record(&self, slot: u64) -> &[u64] {
         let index = slot as u32 as usize - 1;
@@ -161,10 +149,5 @@ impl RecordSet for IndexedSet {
         for mut block in self.blocks {
             block.chunks_mut(batch_length).for_each(&mut *visit);
         }
-    }
-
-    fn write_bytes(&self, bytes: &mut Vec<u8>) {
-        bytes.reserve(8 * self.record_count * self.length);
-        (self.blocks.iter()).for_each(|block| bytes.extend(bytemuck::cast_slice(block)));
     }
 }

@@ -34,10 +34,6 @@ impl KeyLayout {
         self.shape
     }
 
-    pub fn get_widths(&self) -> &[u32] {
-        &self.widths
-    }
-
     pub fn get_column_count(&self) -> usize {
         self.widths.len()
     }

@@ -111,31 +111,6 @@ impl KeyTable {
         })
     }
 
-    /// Appends a copy of the table's memory.
-    pub fn write_bytes(&self, bytes: &mut Vec<u8>) {
-        bytes.extend(self.layout.get_widths().iter().map(|&width| width as u8));
-        bytes.push(self.is_dense.into());
-        self.records.write_bytes(bytes);
-    }
-
-    /// The inverse of [`Self::write_bytes`]. Returns `None` if `bytes` is truncated.
-    pub fn read_bytes(column_count: usize, bytes: &[u8]) -> Option<Self> {
-        let (widths, rest) = bytes.split_at_checked(column_count)?;
-        let layout = KeyLayout::new(widths.iter().map(|&width| width.into()).collect());
-        let (is_dense, rest) = rest.split_first().map(|(&flag, rest)| (flag != 0, rest))?;
-        Some(Self {
-            is_dense,
-            records: match layout.get_shape() {
-                shape if is_dense => Box::new(DenseSet::read_bytes(shape, rest)?),
-                shape if shape.tail_bytes > MAX_QUOTIENTED_TAIL_BYTES => {
-                    Box::new(IndexedSet::read_bytes(shape, rest)?)
-                }
-                shape => Box::new(QuotientedSet::read_bytes(shape, rest)?),
-            },
-            layout,
-        })
-    }
-
     /// Calls `visit` on batches of keys, which together are the set.
     pub fn visit_keys(&self, visit: impl FnMut(Rows<&[u64]>)) {
         self.records

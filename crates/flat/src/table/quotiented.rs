@@ -44,22 +44,6 @@ impl QuotientedSet {
         }
     }
 
-    pub fn read_bytes(shape: RecordShape, bytes: &[u8]) -> Option<Self> {
-        let (header, rest) = bytes.split_at_checked(size_of::<[usize; 2]>())?;
-        let [min_slot_count, record_count] = bytemuck::pod_read_unaligned(header);
-        let geometry = Geometry::new(shape, min_slot_count);
-        let (buckets, rest) = rest.split_at_checked(geometry.get_byte_count())?;
-        let mut set = Self {
-            record_count,
-            ..Self::from_geometry(geometry)
-        };
-        set.bytes[set.offset..][..buckets.len()].copy_from_slice(buckets);
-        if !rest.is_empty() {
-            set.overflow = Some(Box::new(Self::read_bytes(shape, rest)?));
-        }
-        Some(set)
-    }
-
     /// Leaves in `batch` the rehashed records that belong to the overflow.
     fn probe_short_records<const REMAINDER: usize>(
         &mut self,
@@ -254,17 +238,6 @@ impl RecordSet for QuotientedSet {
             })?;
         }
         ControlFlow::Continue(())
-    }
-
-    fn write_bytes(&self, bytes: &mut Vec<u8>) {
-        bytes.extend(bytemuck::bytes_of(&[
-            self.geometry.min_slot_count,
-            self.record_count,
-        ]));
-        bytes.extend(&self.bytes[self.offset..][..self.geometry.get_byte_count()]);
-        self.overflow
-            .iter()
-            .for_each(|overflow| overflow.write_bytes(bytes));
     }
 }
 

@@ -54,5 +54,4 @@ pub trait RecordSet: Send {
     fn drain_records(self: Box<Self>, visit: &mut dyn FnMut(&mut [u64])) {
         self.visit_records(visit);
     }
-    fn write_bytes(&self, bytes: &mut Vec<u8>);
 }

@@ -15,7 +15,7 @@ const FIRST_CHOICE_WORDS: f64 = (1 << 19) as f64;
 /// The next is made when they have grown by this factor.
 const CHOICE_GROWTH_FACTOR: f64 = 4.0;
 
-/// Every version stays, because histories and spilled tables refer to it by its index.
+/// Every version stays, because resident levels and inboxes refer to it by its index.
 pub struct Codecs {
     versions: [OnceLock<Version>; MAX_VERSION_COUNT],
     current_index: AtomicUsize,

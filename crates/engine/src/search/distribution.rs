@@ -10,6 +10,8 @@ use crate::{Hook, Problem};
 
 /// The first sample of a search that has not widened is taken at this many entries per member.
 const MIN_ENTRIES_PER_MEMBER: u64 = 30_000;
+/// A sole member gains from a key too, since similar states compress well, but a small search repays no move.
+const MIN_ENTRIES_OF_SOLE_MEMBER: u64 = 500_000;
 /// The next is taken when the search has grown by this factor.
 const SAMPLING_GROWTH_FACTOR: u64 = 6;
 /// Moving an entry costs this share of exploring it.
@@ -83,19 +85,22 @@ impl WireAgreement {
     pub fn is_sample_due(&self, ledger: &Ledger, member_count: u64, problem: &Problem) -> bool {
         let min_count = match problem.hooks.contains(Hook::ChangeKeys) {
             true => 2 * self.sampled_entry_count,
-            false => (SAMPLING_GROWTH_FACTOR * self.sampled_entry_count)
-                .max(MIN_ENTRIES_PER_MEMBER * member_count),
+            false => (SAMPLING_GROWTH_FACTOR * self.sampled_entry_count).max(match member_count {
+                1 => MIN_ENTRIES_OF_SOLE_MEMBER,
+                _ => MIN_ENTRIES_PER_MEMBER * member_count,
+            }),
         };
         ledger.strategy.plan.is_none()
-            && member_count > 1
+            && ledger.sharding.width > 0
             && ledger.entry_count > min_count
-            && (problem.hooks.contains(Hook::ChangeKeys) || self.is_sample_profitable(ledger))
+            && (problem.hooks.contains(Hook::ChangeKeys)
+                || self.is_sample_profitable(ledger, member_count))
     }
 
-    fn is_sample_profitable(&self, ledger: &Ledger) -> bool {
+    fn is_sample_profitable(&self, ledger: &Ledger, member_count: u64) -> bool {
         let growth = estimate_growth(ledger);
         (MAX_EXPECTED_GAIN - MIN_GAIN) * growth > MOVE_COST
-            || self.needs_parts() && growth > MIN_GROWTH_FOR_PARTS
+            || member_count > 1 && self.needs_parts() && growth > MIN_GROWTH_FOR_PARTS
     }
 
     fn needs_parts(&self) -> bool {

@@ -98,12 +98,4 @@ impl ChunkSlice {
             range: start..self.range.end.min(start.saturating_add(length)),
         })
     }
-
-    /// Whether both slices are parts of one saved block.
-    pub fn shares_block(&self, other: &Self) -> bool {
-        matches!(
-            (&self.source, &other.source),
-            (ChunkSource::Saved(left), ChunkSource::Saved(right)) if Arc::ptr_eq(left, right)
-        )
-    }
 }

@@ -288,7 +288,7 @@ impl History {
         memory: &Arc<BlockMemory>,
     ) -> RoundResult {
         // Reading one level of a section decodes all.
-        let max_shared_length = block_length.min(S::MAX_TASK_LENGTH);
+        let max_shared_length = self.chunk_length.min(S::MAX_TASK_LENGTH);
         loop {
             let levels = self.select_next_levels(level_count, max_shared_length);
             let (Some(&(first_level, _)), Some(&(last_level, _))) = (levels.first(), levels.last())
@@ -303,6 +303,11 @@ impl History {
             for chunk in self.resident.range(chunks.clone()) {
                 space.unpack_entries(context, &chunk.packed, 0..chunk.entry_count, &mut entries);
             }
+            let block_length = if levels.len() > 1 {
+                max_shared_length
+            } else {
+                block_length
+            };
             let (mut blocks, mut order) =
                 encode_blocks((space, context), &entries, block_length, memory)?;
             if levels.len() > 1 {

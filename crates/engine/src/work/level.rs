@@ -314,20 +314,17 @@ fn expand_chunks<S: StateSpace>(
     numbers: &mut LevelNumbers,
 ) -> RoundResult<CountChecksum> {
     let (destinations, space, queue) = (round.destinations, round.destinations.space, input.chunks);
-    let tasks = Vec::from_iter(round.split_chunks(chunks).into_iter().enumerate());
+    let tasks = round.split_chunks(chunks);
     let mut expanded = CountChecksum::default();
     for slice_index in 0..numbers.get_slice_count() {
         numbers.load_slice(round, step.level, slice_index)?;
-        expanded += round.run_tasks(&tasks, |state, (index, task)| {
+        expanded += round.run_slices(&tasks, |state, task, remaining_count| {
             insert_early_batches(state, input, destinations)?;
             let (context, mut entries) = (&mut state.context, Vec::new());
             task.read_entries(space, context, &mut entries)?;
             numbers.retain_slice_entries(space, &mut entries);
             numbers.number_entries(space, &mut entries)?;
-            if entries.is_empty()
-                || !step.is_stealing
-                || !queue.needs_chunk(tasks.len() - index - 1)
-            {
+            if entries.is_empty() || !step.is_stealing || !queue.needs_chunk(remaining_count) {
                 return expand_entries(state, &entries, step, destinations);
             }
             let channel = Channel::Successors(step.level);

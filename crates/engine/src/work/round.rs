@@ -9,6 +9,7 @@ use fleetcheck_liveness::LeastState;
 use parking_lot::Mutex;
 
 use super::executor::RoundInput;
+use super::frontier::TaskQueues;
 use super::router::Destinations;
 use super::threads::{ThreadState, Threads};
 use super::wire;
@@ -107,29 +108,39 @@ impl<S: StateSpace> Round<'_, S> {
         let entry_count: usize = chunks.iter().map(|chunk| chunk.range.len()).sum();
         let task_count = TASKS_PER_THREAD * self.threads.pool.get_thread_count();
         let task_length = (entry_count / task_count).clamp(S::MIN_TASK_LENGTH, S::MAX_TASK_LENGTH);
-        let blocks = Vec::from_iter(chunks.chunk_by(ChunkSlice::shares_block).map(|chunks| {
+        let split_chunk = |chunk: ChunkSlice| {
             // Each task of saved sets decodes its block.
-            let is_whole =
-                !S::CAN_SPILL_PACKED && matches!(chunks[0].source, ChunkSource::Saved(_));
-            let length = if is_whole { usize::MAX } else { task_length };
-            Vec::from_iter(
-                chunks
-                    .iter()
-                    .flat_map(|chunk| chunk.clone().split_slice(length)),
-            )
-        }));
-        // The first task of a saved block decodes it. So neighbors have different blocks, or all threads would wait.
-        let mut slices = Vec::new();
-        for blocks in blocks.chunks(self.threads.pool.get_thread_count()) {
-            if (blocks.iter().flatten()).all(|it| matches!(it.source, ChunkSource::Packed(_))) {
-                slices.extend(blocks.iter().flatten().cloned());
-                continue;
-            }
-            for index in 0..blocks.iter().map(Vec::len).max().unwrap_or(0) {
-                slices.extend(blocks.iter().filter_map(|block| block.get(index)).cloned());
-            }
+            let is_whole = !S::CAN_SPILL_PACKED && matches!(chunk.source, ChunkSource::Saved(_));
+            chunk.split_slice(if is_whole { usize::MAX } else { task_length })
+        };
+        chunks.into_iter().flat_map(split_chunk).collect()
+    }
+
+    /// Calls `run` on each of `slices`, with the number that remain after it. A thread takes adjacent flat slices:
+    /// they share a decoded block, and most of their successors go to one shard, for which threads would compete.
+    pub fn run_slices<R: Merge>(
+        &mut self,
+        slices: &[ChunkSlice],
+        run: impl Fn(&mut ThreadState<S>, &ChunkSlice, usize) -> RoundResult<R> + Sync,
+    ) -> RoundResult<R> {
+        let remaining_count = AtomicUsize::new(slices.len());
+        let run =
+            |state: &mut _, slice: &_| run(state, slice, remaining_count.fetch_sub(1, Relaxed) - 1);
+        if !S::CAN_SPILL_PACKED {
+            return self.run_tasks(slices, run);
         }
-        slices
+        let thread_count = self.threads.pool.get_thread_count();
+        let get_start = |index: usize| index * slices.len() / thread_count;
+        let lists =
+            (0..thread_count).map(|it| Vec::from_iter(&slices[get_start(it)..get_start(it + 1)]));
+        let (queues, compiled) = (
+            TaskQueues::new(lists),
+            self.destinations.space.get_compiled(),
+        );
+        (self.threads).run_until_idle(slices.len(), self.destinations, |state| {
+            let slice = queues.pop_task(state.index)?;
+            Some((compiled.check_abort().map_err(Into::into)).and_then(|()| run(state, slice)))
+        })
     }
 
     /// Passes the messages of other members to their shards.
@@ -171,14 +182,15 @@ impl<S: StateSpace> Round<'_, S> {
         let chunks = self.list_piece(level, fractions)?;
         let slices = self.split_chunks(chunks);
         let least = Mutex::new(LeastState::default());
-        self.run_tasks(
+        self.run_slices(
             &slices,
             |ThreadState {
                  context,
                  batch_sizer,
                  ..
              },
-             slice| {
+             slice,
+             _| {
                 let mut entries = Vec::new();
                 slice.read_entries(space, context, &mut entries)?;
                 batch_sizer.run_batches(space, &entries, |batch| {

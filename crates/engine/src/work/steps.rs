@@ -38,6 +38,8 @@ fn list_copied_shards<S: StateSpace>(
     indexes
 }
 
+const MIN_KEY_PART_COUNT: usize = 4;
+
 pub fn run_step<S: StateSpace>(
     round: &mut Round<S>,
     input: RoundInput,
@@ -125,8 +127,16 @@ pub fn run_step<S: StateSpace>(
             let mut samples = round.receive_opaque_batches(input.batches)?;
             samples.push(level_sample::sample_level(round, &input.search.ledger)?);
             samples.sort_unstable();
+            // The key of a sole member divides its states among its threads.
+            let member_count = match input.search.count_owners(*width) {
+                1 => round
+                    .threads
+                    .pool
+                    .get_thread_count()
+                    .max(MIN_KEY_PART_COUNT),
+                count => count,
+            };
             let context = &mut round.threads.get_first_state(space).context;
-            let member_count = input.search.count_owners(*width);
             StepResult::Distribution(space.propose_distribution(context, &samples, member_count)?)
         }
         RoundStep::MeasureShards(measurement) => StepResult::Measurements(ShardMeasurements {

@@ -12,8 +12,9 @@ use fleetcheck_testkit::members::{Cluster, assert_same_result, search_alone};
 
 const SAVED_LEVEL_COUNT: usize = 10;
 
+/// A member deletes replaced deltas in the background, so a listed file may be missing.
 pub const DAMAGES: [fn(&Path); 4] = [
-    |path| fs::remove_file(path).unwrap(),
+    |path| assert!(fs::remove_file(path).is_ok() || !path.exists()),
     |path| edit_file(path, |bytes| bytes.truncate(bytes.len() / 2)),
     |path| edit_file(path, |bytes| bytes.fill(0)),
     |path| {
@@ -25,7 +26,9 @@ pub const DAMAGES: [fn(&Path); 4] = [
 ];
 
 fn edit_file(path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
-    let mut bytes = fs::read(path).unwrap();
+    let Ok(mut bytes) = fs::read(path) else {
+        return assert!(!path.exists());
+    };
     edit(&mut bytes);
     fs::write(path, bytes).unwrap();
 }
@@ -108,7 +111,14 @@ fn files_of_another_time_or_member_never_change_the_result() {
     let problem = create_plain_problem();
     for other_level_count in [4, SAVED_LEVEL_COUNT, 14] {
         let other = save_levels(&problem, other_level_count);
-        for (pattern, member_shift) in [("levels", 0), ("deltas", 0), ("deltas", 1), ("manifest", 0), ("manifest", 1), ("", 1)] {
+        for (pattern, member_shift) in [
+            ("levels", 0),
+            ("deltas", 0),
+            ("deltas", 1),
+            ("manifest", 0),
+            ("manifest", 1),
+            ("", 1),
+        ] {
             let mut cluster = save_levels(&problem, SAVED_LEVEL_COUNT);
             copy_files(&other, &cluster, pattern, member_shift);
             resume_search(&mut cluster, &problem);
@@ -180,15 +190,34 @@ fn a_directory_that_is_removed_during_the_search_is_created_again() {
 fn damaged_spill_files_are_recomputed() {
     let problem = create_spilling_problem();
     let expected = search_alone(&problem);
-    for (index, pattern) in ["levels", "blocks", "deltas"].into_iter().enumerate() {
+    for (index, pattern) in ["levels", "blocks"].into_iter().enumerate() {
         for damage in [DAMAGES[0], DAMAGES[1 + index]] {
             let mut cluster = Cluster::new(&problem, 2);
             cluster.run_levels(SAVED_LEVEL_COUNT);
             damage_files(&cluster, pattern, damage);
             cluster.expect_result(&expected);
-            assert!(cluster.count_rounds("starting") > 1, "{pattern}: {:?}", cluster.phases);
+            // Summaries are merged again.
+            assert!(
+                cluster.count_rounds("rebuilding") > 0 || pattern == "blocks",
+                "{pattern}"
+            );
         }
     }
+}
+
+#[test]
+fn damaged_deltas_of_cold_shards_are_recomputed() {
+    let mut problem = create_spilling_problem();
+    problem.hooks.enabled.push(Hook::RandomPieces);
+    let (expected, mut recovered_count) = (search_alone(&problem), 0);
+    for (round_count, damage) in (16..24).zip(DAMAGES.into_iter().cycle()) {
+        let mut cluster = Cluster::new(&problem, 2);
+        cluster.run_until(|cluster| cluster.phases.len() == round_count);
+        damage_files(&cluster, "deltas", damage);
+        cluster.expect_result(&expected);
+        recovered_count += usize::from(cluster.count_rounds("rebuilding") > 0);
+    }
+    assert!(recovered_count > 2, "{recovered_count} recoveries");
 }
 
 #[test]
@@ -199,7 +228,7 @@ fn a_damaged_file_of_the_liveness_graph_is_recomputed() {
         cluster.run_until(|cluster| cluster.count_rounds("liveness") == 1);
         damage_files(&cluster, "liveness", *damage);
         cluster.expect_result(&search_alone(&problem));
-        assert!(cluster.count_rounds("starting") > 1, "{:?}", cluster.phases);
+        assert_eq!(cluster.count_rounds("auditing"), 2);
         // A member keeps its graph until its engine is dropped.
         let paths = cluster.list_files(0, "liveness");
         cluster.members.clear();

@@ -73,17 +73,19 @@ fn a_cold_shard_is_restored_from_its_checkpoint() {
 #[test]
 fn damaged_summaries_are_recomputed() {
     let problem = create_cold_problem();
+    let mut intact = Cluster::new(&problem, 2);
+    intact.finish_search().unwrap();
     for damage in &DAMAGES[..3] {
         let mut cluster = Cluster::new(&problem, 2);
         cluster.run_levels(10);
         damage_files(&cluster, "blocks", *damage);
         cluster.expect_result(&search_alone(&problem));
-        assert!(cluster.count_rounds("starting") > 1, "{:?}", cluster.phases);
+        assert!(cluster.phases.len() > intact.phases.len());
     }
 }
 
 #[test]
-fn a_joining_member_compresses_the_states_that_it_receives() {
+fn a_joining_member_receives_compressed_states() {
     let mut problem = create_problem(WIDE_COUNTERS, Tuning::default());
     problem.tuning = Tuning {
         space: Some(Space::Flat),
@@ -96,18 +98,19 @@ fn a_joining_member_compresses_the_states_that_it_receives() {
     let mut cluster = Cluster::new(&problem, 2);
     cluster.run_levels(26);
     cluster.add_member(|_| {});
-    cluster.run_until(|cluster| cluster.get_phase() == "rebalancing");
-    cluster.run_until(|cluster| cluster.get_phase() != "rebalancing");
-    let paths = cluster.list_files(2, ".table");
-    let table_bytes: u64 = paths
+    cluster.is_copying = true;
+    cluster.run_until(|cluster| cluster.members[2].engine.get_progress().owned_state_count > 0);
+    // These include the copies that it holds.
+    let paths = cluster.list_files(2, "levels");
+    let file_bytes: u64 = paths
         .iter()
         .map(|path| fs::metadata(path).unwrap().len())
         .sum();
-    let state_count = cluster.members[2].engine.get_progress().owned_state_count as u64;
+    let state_count = cluster.members[2].engine.get_progress().state_count as u64;
     // An uncompressed state takes 48 bytes.
     assert!(
-        (1..16 * state_count).contains(&table_bytes),
-        "{table_bytes} bytes for {state_count} states"
+        (1..8 * state_count).contains(&file_bytes),
+        "{file_bytes} bytes for {state_count} states"
     );
     cluster.expect_result(&search_alone(&problem));
 }

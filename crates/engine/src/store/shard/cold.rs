@@ -121,11 +121,13 @@ impl<S: StateSpace> Shard<S> {
         Ok(())
     }
 
-    /// After an error the shard has the same candidates.
+    /// Merges the candidates, and subtracts the closed levels unless the result `is_disjoint` from them. After an
+    /// error the shard has the same candidates.
     pub(super) fn close_cold_level(
         &mut self,
         context: &mut S::Context,
         level: u32,
+        is_disjoint: bool,
     ) -> RoundResult<(Level, Vec<u64>)> {
         self.encode_candidates(context)?;
         self.reset_table();
@@ -133,12 +135,13 @@ impl<S: StateSpace> Shard<S> {
         let (space, storage) = (&*self.space, &self.storage);
         let form = get_key_form(space);
         let create_merger = || SectionMerger::new(space, storage, form);
-        (self.summaries).compact_sections(&self.history, &create_merger().without_payloads())?;
+        let (mut closed, mut excluded) = (Level::default(), Vec::new());
+        if !is_disjoint {
+            (self.summaries)
+                .compact_sections(&self.history, &create_merger().without_payloads())?;
+            excluded = self.summaries.list_sections(&self.history);
+        }
         let (mut writer, mut entries) = (SectionWriter::new(space, storage), Vec::new());
-        let (mut closed, excluded) = (
-            Level::default(),
-            self.summaries.list_sections(&self.history),
-        );
         create_merger().visit_difference(&self.candidates, &excluded, |rows| {
             let start = entries.len();
             rows.append_keys(form.codec, form.payload_length, &mut entries);

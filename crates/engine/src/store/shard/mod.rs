@@ -227,11 +227,15 @@ impl<S: StateSpace> Shard<S> {
         level: u32,
         is_complete: bool,
     ) -> RoundResult<(Level, Vec<u64>)> {
-        self.warm_if_profitable(context)?;
-        let closed = match self.is_warm {
+        // A flat level that was closed before has no state of an earlier one.
+        let is_disjoint = is_complete && self.space.get_key_form().is_some();
+        if !is_disjoint {
+            self.warm_if_profitable(context)?;
+        }
+        let closed = match self.is_warm || is_disjoint && self.candidates.is_empty() {
             _ if !self.has_open_entries && self.candidates.is_empty() => Default::default(),
-            true => self.close_warm_level(context, level, is_complete)?,
-            false => self.close_cold_level(context, level)?,
+            true => self.close_table_level(context, level, is_complete)?,
+            false => self.close_cold_level(context, level, is_disjoint)?,
         };
         (self.candidates, self.saved_candidate_count) = Default::default();
         self.level_count = level + 1;
@@ -242,7 +246,7 @@ impl<S: StateSpace> Shard<S> {
         Ok(closed)
     }
 
-    fn close_warm_level(
+    fn close_table_level(
         &mut self,
         context: &mut S::Context,
         level: u32,
@@ -376,8 +380,18 @@ impl<S: StateSpace> Shard<S> {
         (self.evicted_section_count > 0 || !self.is_warm) && self.chain.chain.has_lost_file()
     }
 
-    /// Keeps only the intact runs of the chain, after a file was unreadable.
+    /// Reads all blocks, after a file was unreadable. If one is damaged, keeps only the intact runs of the chain.
     pub fn recover_from_chain(&mut self) {
+        self.summaries = Summaries::default();
+        let sections = self.history.iterate_sections(0).chain(&self.candidates);
+        let mut blocks = sections.flat_map(|section| &section.blocks);
+        if self.archive.is_none()
+            && !self.has_lost_file()
+            && blocks.all(|it| it.read_bytes().is_ok())
+        {
+            return;
+        }
+        drop(blocks);
         self.chain.chain.remove_damaged_runs();
         self.adopt_chain();
     }

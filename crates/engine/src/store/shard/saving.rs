@@ -17,6 +17,8 @@ use crate::store::encoding::{encode_blocks, get_block_length};
 use crate::store::memory::{Pressure, Workspace, describe_write_error};
 use crate::store::summaries::Summaries;
 
+/// The index of a smaller section would take much of the memory that it frees.
+const MIN_EVICTED_BYTES: u64 = 16 << 10;
 const MIN_ARCHIVED_BYTES: usize = 16 << 10;
 
 impl<S: StateSpace> Shard<S> {
@@ -171,7 +173,7 @@ impl<S: StateSpace> Shard<S> {
         self.save_levels(context)?;
         self.history.evict_encoded_levels();
         if self.history.get_resident_bytes() as u64
-            > self.storage.budget.get_min_flushed_bytes() / 4
+            > (self.storage.budget.get_min_flushed_bytes() / 4).max(MIN_EVICTED_BYTES)
         {
             self.encode_levels(context, self.level_count)?;
             self.history.evict_encoded_levels();

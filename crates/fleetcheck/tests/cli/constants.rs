@@ -307,6 +307,7 @@ fn a_word_is_no_doubt_if_it_is_named_or_declared() {
         ("", "A = crash crash = crash", r#"x = "crash""#, 0),
         ("", "A = kind", "x = [kind |-> 1]", 0),
         ("", "A = a", r#"x = "A""#, 0),
+        ("", "A = n1", r#"ToString(x) # "n1""#, 0),
         ("", "A = none", r#"x = "Done""#, 0),
         (process, "A = {p1, p2}", "x = {p1}", 0),
         (

@@ -33,6 +33,7 @@ impl<'a> StringLiterals<'a> {
         formulas: impl IntoIterator<Item = &'a Expr>,
     ) -> Self {
         let (mut literals, mut pending) = (Self::default(), Vec::from_iter(formulas));
+        let is_conversion = |node: &Expr| matches!(node.kind, ExprKind::Call(id, _) if definitions[id].name == "ToString");
         while let Some(node) = pending.pop() {
             literals.strings.extend(get_string(node));
             if let Some((record, Value::String(name))) = node.split_field_selection() {
@@ -52,6 +53,13 @@ impl<'a> StringLiterals<'a> {
                         pending.push(&update.value);
                     }
                     pending.push(function);
+                    continue;
+                }
+                // A string that is compared with the text of a value may well spell a model value.
+                ExprKind::Builtin(Builtin::Equal | Builtin::NotEqual, operands)
+                    if operands.iter().any(is_conversion) =>
+                {
+                    pending.extend(operands.iter().filter(|it| get_string(it).is_none()));
                     continue;
                 }
                 ExprKind::Builtin(builtin, _) => _ = literals.builtins.insert(*builtin),

@@ -22,7 +22,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Code generation](design/code-generation.md) | Every node compiles Murphi with Cranelift |
 | [Forecast](design/forecast.md) | The rest of a search is estimated from the sizes of its levels |
 | [Doubts](design/doubts.md) | A run with an unsettled doubt is not verified, and a bounded search settles those of small models |
-| [Hidden errors](design/hidden-errors.md) | Shapes decide whether a hidden assignment can fail, and a quantifier with a partial operator evaluates every permuted element |
+| [Hidden errors](design/hidden-errors.md) | Inferred types decide whether a hidden assignment can fail, and a quantifier with a partial operator evaluates every permuted element |
 | [Mutation](design/mutation.md) | A mutant is an edit of the text, and one search in the interpreter compares all with the original |
 | [Conformance tests](design/conformance-tests.md) | An implementation takes, for each mutant, a step on which that differs from the model |
 | [Simulation](design/simulation.md) | Random walks find the defects that lie beyond a breadth-first search |
@@ -38,6 +38,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Space policy](design/space-policy.md) | One pure function chooses flat or sets, and the width |
 | [Learned relations](design/learned-relations.md) | TLA+ reaches sets through the decision trees of its evaluator |
 | [Factored trees](design/factored-trees.md) | Each assignment has a subtree of its own, and a witness is tested only on the trees that lack it |
+| [Declared symmetries](design/declared-symmetries.md) | A TLA+ `SYMMETRY` is proved or watched, and sets count its orbits on any layout |
 | [Two layouts](design/two-layouts.md) | An open layout for the flat search, and a closed one for sets |
 
 ## Reductions

@@ -83,12 +83,6 @@ pub trait SourceModel: Send + Sync {
         false
     }
 
-    /// Whether the states that a search identifies are known to have equivalent steps and properties,
-    /// apart from failures of their evaluation.
-    fn has_sound_equivalence(&self) -> bool {
-        true
-    }
-
     /// Whether every path is known to have a continuation that satisfies the fairness conditions.
     fn is_machine_closed(&self, _stop: &CancellationToken) -> bool {
         true
@@ -219,6 +213,18 @@ pub trait Encoding: Send + Sync {
 
     /// Whether the lowered model itself replaces each state by a representative of its orbit.
     fn is_symmetric(&self) -> bool {
+        false
+    }
+
+    /// Whether the `remarks` of a search show that such a symmetry holds, but that another state of an orbit may
+    /// fail where the search has evaluated one.
+    fn may_skip_error(&self, _remarks: &[String]) -> bool {
+        false
+    }
+
+    /// Whether such a symmetry is proved, and no view merges further states. A search then reports a doubt if it
+    /// may miss a violation.
+    fn is_symmetry_proved(&self) -> bool {
         false
     }
 

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use fleetcheck_engine::{
-    Advance, Engine, EngineError, LedgerEntry, Outbox, Participant, Progress, Resources,
+    Advance, Engine, EngineError, LedgerEntry, Outbox, Participant, Progress, Resources, Space,
     StealReply, Summary, WalkProgress,
 };
 use fleetcheck_simulation::{Simulation, WalkProblem};
@@ -95,8 +95,10 @@ impl Execution {
         };
         walks.stop_timed_walks();
         let state_count = summary.states.count;
+        // Sets hold every state of an orbit.
+        let is_on_sets = (summary.execution.as_ref()).is_some_and(|it| it.space == Space::Sets);
         let mut result = self.job.finish(summary)?;
-        if result.violation.is_none() {
+        if result.violation.is_none() && !is_on_sets {
             walks.complete_required_walks(state_count, &self.job.stop)?;
         }
         let early_violation = walks

@@ -150,6 +150,7 @@ impl<'a> Analysis<'a> {
             overflow_failure: None,
             step_predicate_count: 0,
             key_word_count: None,
+            orbit_counting: None,
             word_count: program.layout.get_word_count(),
             fields: program.layout.get_fields().to_vec(),
             constant_words: Vec::new(),

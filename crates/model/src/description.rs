@@ -41,6 +41,8 @@ pub struct Description {
     /// that are new in one level, the search keeps the one that a sequential breadth-first search
     /// meets first.
     pub key_word_count: Option<usize>,
+    /// If given, a search on sets counts the orbits of a symmetry group instead of the states.
+    pub orbit_counting: Option<Arc<crate::OrbitCounting>>,
     pub fairness: Vec<Fairness>,
     /// The negations of the temporal properties, in source order.
     pub cycle_queries: Vec<CycleQuery>,

@@ -12,6 +12,8 @@ pub enum PlantedFault {
     IncompleteMask,
     /// An action continues after its factored assignment has failed.
     IgnoredAssignmentFailure,
+    /// A state counts as unchanged by a permutation whatever it does to the first two elements of a set.
+    UnrelatedElement,
 }
 
 #[cfg(feature = "planted-faults")]

@@ -1,9 +1,34 @@
 //! Whether a `VIEW` or `SYMMETRY` can hide a violation from a search.
 
+use std::collections::{BTreeSet, HashSet};
+
+use crate::inference::infer_findings;
 use crate::{
-    Binder, Builtin, Expr, ExprKind, Interpreter, Level, Span, Specification, Symbol, Value,
-    is_builtin_source,
+    Binder, Builtin, Expr, ExprKind, Interpreter, Level, Pattern, Span, Specification, Symbol,
+    Value, is_builtin_source,
 };
+
+/// Returns `S` if `node` is `CHOOSE x \in S : \A y \in S : x <= y` for a name `S`, or has another comparison of
+/// the two. It fails in any order unless all elements are integers.
+fn find_extremum_set(node: &Expr) -> Option<&Expr> {
+    use Builtin::{Greater, GreaterEqual, Less, LessEqual};
+    let ExprKind::Binder(Binder::Choose, outer, test) = &node.kind else {
+        return None;
+    };
+    let ExprKind::Binder(Binder::Forall, inner, comparison) = &test.kind else {
+        return None;
+    };
+    let ([outer], [inner]) = (&outer[..], &inner[..]) else {
+        return None;
+    };
+    let ExprKind::Builtin(Less | LessEqual | Greater | GreaterEqual, compared) = &comparison.kind
+    else {
+        return None;
+    };
+    let is_compared = |pattern: &Pattern| matches!(pattern, &Pattern::Name(id) if compared.iter().any(|it| it.kind == ExprKind::Local(id, Vec::new())));
+    (outer.set.kind == inner.set.kind && is_compared(&outer.pattern) && is_compared(&inner.pattern))
+        .then_some(&outer.set)
+}
 
 impl Specification {
     /// Lists the formulas whose values a `SYMMETRY` must preserve: those of the steps, the constraints and
@@ -57,11 +82,36 @@ impl Specification {
         None
     }
 
-    /// Whether the form of those formulas shows that every permutation of the `SYMMETRY` preserves their
-    /// values. Whether an evaluation fails can still depend on it, because a quantifier stops at the
-    /// first deciding value.
-    pub fn is_provably_symmetric(&self) -> bool {
-        self.have_symmetric_form(self.list_symmetric_formulas())
+    /// Lists the sets of `CHOOSE`s, and the operands of `SetToSeq` and `ToString`, whose operators cannot break
+    /// the `SYMMETRY` in a search: they have no permuted value, or the `CHOOSE` selects an integer extremum.
+    pub fn list_symmetric_operands(&self) -> HashSet<*const Expr> {
+        let named = [
+            &self.invariants,
+            &self.initial_properties,
+            &self.action_properties,
+            &self.constraints,
+            &self.action_constraints,
+        ];
+        let formulas = named.into_iter().flatten().map(|it| &it.formula);
+        let formulas = Vec::from_iter(formulas.chain(&self.view));
+        let is_ordered = |node: &Expr| {
+            matches!(
+                node.kind,
+                ExprKind::Binder(Binder::Choose, ..)
+                    | ExprKind::Builtin(Builtin::SetToSeq | Builtin::ToString, _)
+            )
+        };
+        let roots = (formulas.iter().copied()).chain(self.behavior.iter().map(|it| &it.next));
+        let findings = (self.find_used_node(roots, is_ordered))
+            .and_then(|_| infer_findings(self, &BTreeSet::new(), &formulas));
+        let typed = findings.into_iter().flat_map(|it| it.ordered_operands);
+        let mut operands = HashSet::from_iter(typed.filter(|it| !it.1).map(|it| it.0));
+        let mut pending = Vec::from_iter(self.definitions.iter().map(|it| &it.body));
+        while let Some(node) = pending.pop() {
+            operands.extend(find_extremum_set(node).map(std::ptr::from_ref));
+            node.visit_children(|child| pending.push(child));
+        }
+        operands
     }
 
     /// Whether `span` lies in a built-in operator whose result does not depend on the order of its set.
@@ -93,7 +143,7 @@ impl Specification {
         true
     }
 
-    fn is_fixed_by_symmetry(&self, value: &Value) -> bool {
+    pub(crate) fn is_fixed_by_symmetry(&self, value: &Value) -> bool {
         if matches!(value, Value::Bool(_) | Value::Int(_) | Value::String(_)) {
             return true;
         }

@@ -44,18 +44,15 @@ impl Findings {
         state: &[u64],
         expander: &mut dyn Expander,
     ) {
-        let rank = expander.compute_rank(state);
-        let is_least = |least: &Candidate| {
-            (priority, rank, state, kind) < (least.priority, least.rank, &least.state, least.kind)
+        let (rank, state) =
+            (expander.find_least_image(state, None)).unwrap_or_else(|| (0, state.to_vec()));
+        let candidate = Candidate {
+            priority,
+            rank,
+            state,
+            kind,
         };
-        if self.violation.as_ref().is_none_or(is_least) {
-            self.violation = Some(Candidate {
-                priority,
-                rank,
-                state: state.to_vec(),
-                kind,
-            });
-        }
+        keep_least(&mut self.violation, Some(candidate));
     }
 
     /// Moves the contents of `other` into `self`. The covers and the remarks stay in `other` too, because

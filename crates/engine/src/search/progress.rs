@@ -72,8 +72,11 @@ pub fn describe_progress(search: &Search, compiled: &CompiledProblem) -> Progres
 pub fn describe_coverage(search: &Search, compiled: &CompiledProblem) -> Option<Coverage> {
     let audit = (search.conclusion.get_audit_findings()).filter(|_| is_safety_complete(search));
     let ledger = has_statistics(search).then_some(&search.ledger)?;
-    let (rule_counts, covers_hit) =
-        compiled.convert_statistics(&ledger.add_audit_findings(audit).ok()?);
+    let ledger = ledger.add_audit_findings(audit).ok()?;
+    // The model for sets may divide the rules further.
+    (ledger.statistics.rule_weights.len() <= compiled.get_description().rules.len())
+        .then_some(())?;
+    let (rule_counts, covers_hit) = compiled.convert_statistics(&ledger);
     Some(Coverage {
         rule_counts,
         covers_hit,

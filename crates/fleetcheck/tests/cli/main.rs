@@ -40,6 +40,7 @@ mod output_files;
 mod phase_faults;
 mod pluscal;
 mod random_reductions;
+mod random_spaces;
 mod reduction_doubts;
 mod relay;
 mod releases;

@@ -25,7 +25,7 @@ const CONDITIONS: [&str; 15] = [
     "LET copy == hidden IN copy # 4",
     "owner = First",
     r"members = {} \/ owner = CHOOSE node \in members : TRUE",
-    r#"ToString(owner) # "b""#,
+    r#"ToString(<<owner>>) # "<<b>>""#,
     r"(CHOOSE node \in {None, owner} : TRUE) = owner",
     r"TRUE = \E node \in Nodes : (owner :> TRUE)[node]",
     r"\A node \in Nodes : (owner :> FALSE)[node]",

@@ -56,7 +56,7 @@ const ASYMMETRIC_FORMULAS: [&str; 5] = [
     "owner = First",
     r"members = {} \/ owner = CHOOSE node \in members : TRUE",
     r"members = {} \/ owner = Head(Ext!SetToSeq(members))",
-    r#"ToString(owner) = "a""#,
+    r#"ToString(<<owner>>) = "<<a>>""#,
     r"(CHOOSE node \in {None, owner} : TRUE) # None",
 ];
 
@@ -267,8 +267,20 @@ Guarded == Step /\ Formula"
     create_sandbox(&body, &format!("{constants} {config}"))
 }
 
+/// The search of orbits skips an error, which the next one finds without symmetry.
+#[track_caller]
+fn assert_search_is_repeated(sandbox: &Sandbox, options: &str) {
+    let result = check_main(
+        sandbox,
+        &format!("{options} --space flat --allow symmetry"),
+        1,
+    );
+    let reason = result["reductions"]["symmetry_off_reason"].to_string();
+    assert_contains(&reason, "that it may skip");
+}
+
 #[test]
-fn an_error_on_an_element_that_a_quantifier_skips_is_a_doubt() {
+fn an_error_on_an_element_that_a_quantifier_skips_is_found() {
     let (invariant, guard) = ("NEXT Step INVARIANT Formula", "NEXT Guarded");
     for (formula, config) in [
         (r"\E node \in Nodes : Inverse(node) = 1", invariant),
@@ -298,8 +310,7 @@ fn an_error_on_an_element_that_a_quantifier_skips_is_a_doubt() {
         ),
     ] {
         let sandbox = create_late_sandbox(formula, config);
-        check_main(&sandbox, "--symmetry off", 1);
-        assert_doubt(&check_main(&sandbox, "--allow symmetry", 0), "symmetry", 7);
+        assert_search_is_repeated(&sandbox, "");
         let total_formula = formula.replace("Inverse", "Weight");
         check_main(&create_late_sandbox(&total_formula, config), "", 0);
     }
@@ -307,22 +318,20 @@ fn an_error_on_an_element_that_a_quantifier_skips_is_a_doubt() {
 
 /// `formula` fails only where `owner = z`, through `Inverse` or `Mixed`.
 #[track_caller]
-fn assert_skipped_error_is_doubt(formula: &str, config: &str, options: &str) {
+fn assert_skipped_error_is_found(formula: &str, config: &str, options: &str) {
     let create_variant = |inverse: &str, other: &str| {
         let mixed = format!("[key \\in Nodes |-> IF key = owner THEN 1 ELSE {other}]");
         let formula = formula.replace("Inverse", inverse).replace("Mixed", &mixed);
         create_late_sandbox(&formula, config)
     };
     let sandbox = create_variant("Inverse", r#""x""#);
-    check_main(&sandbox, &format!("{options} --symmetry off"), 1);
-    let result = check_main(&sandbox, &format!("{options} --allow symmetry"), 0);
-    assert_doubt(&result, "symmetry", 4);
+    assert_search_is_repeated(&sandbox, options);
     let total_result = check_main(&create_variant("Weight", "0"), options, 0);
     assert!(total_result["doubts"].is_null(), "{formula}");
 }
 
 #[test]
-fn an_error_on_an_element_that_an_inclusion_skips_is_a_doubt() {
+fn an_error_on_an_element_that_an_inclusion_skips_is_found() {
     for formula in [
         r"~(Nodes \subseteq {node \in Nodes \cup Nat : Inverse(node) = 0})",
         r"members \notin SUBSET {node \in Nodes \cup Nat : Inverse(node) = 0}",
@@ -331,12 +340,12 @@ fn an_error_on_an_element_that_an_inclusion_skips_is_a_doubt() {
         r"ENABLED (owner' \in Nodes /\ Inverse(owner') = 1)",
         r"ENABLED (members' \subseteq Nodes /\ members' # {} /\ \A n \in members' : Inverse(n) = 1)",
     ] {
-        assert_skipped_error_is_doubt(formula, "NEXT Step INVARIANT Formula", "");
+        assert_skipped_error_is_found(formula, "NEXT Step INVARIANT Formula", "");
     }
 }
 
 #[test]
-fn an_error_on_an_item_that_a_comparison_skips_is_a_doubt() {
+fn an_error_on_an_item_that_a_comparison_skips_is_found() {
     let (invariant, guard) = ("NEXT Step INVARIANT Formula", "NEXT Guarded");
     for (formula, config) in [
         (r"Mixed # [n \in Nodes |-> 2]", invariant),
@@ -355,12 +364,12 @@ fn an_error_on_an_item_that_a_comparison_skips_is_a_doubt() {
             invariant,
         ),
     ] {
-        assert_skipped_error_is_doubt(formula, config, "");
+        assert_skipped_error_is_found(formula, config, "");
     }
 }
 
 #[test]
-fn a_sum_that_overflows_in_another_order_is_a_doubt() {
+fn a_sum_that_overflows_in_another_order_is_found() {
     let formula = r"LET F[S \in SUBSET Nodes] == IF S = {} THEN 1 ELSE LET n == CHOOSE m \in S : TRUE IN F[S \ {n}] + (IF n = owner THEN LIMIT ELSE 0 - 1) IN F[members] > 0";
     let create_variant = |limit| {
         create_late_sandbox(
@@ -369,14 +378,13 @@ fn a_sum_that_overflows_in_another_order_is_a_doubt() {
         )
     };
     let sandbox = create_variant("2147483647");
-    check_main(&sandbox, "--symmetry off", 1);
-    assert_doubt(&check_main(&sandbox, "--allow symmetry", 0), "symmetry", 4);
+    assert_search_is_repeated(&sandbox, "");
     check_main(&create_variant("100000"), "", 0);
 }
 
 #[test]
 #[ignore = "needs the corpus in FLEETCHECK_SHARED"]
-fn an_error_on_an_element_that_a_fold_skips_is_a_doubt() {
+fn an_error_on_an_element_that_a_fold_skips_is_found() {
     let library = crate::tla_corpus::get_shared_directory("tla/tlaplus_CommunityModules");
     let options = format!("--library {}", library.display());
     for (step, base) in [
@@ -387,7 +395,7 @@ fn an_error_on_an_element_that_a_fold_skips_is_a_doubt() {
         let formula = format!(
             r"LET E == INSTANCE FiniteSetsExt IN {{E!FoldSet(LAMBDA n, r : {step}, {base}, members)}} # {{}}"
         );
-        assert_skipped_error_is_doubt(&formula, "NEXT Step INVARIANT Formula", &options);
+        assert_skipped_error_is_found(&formula, "NEXT Step INVARIANT Formula", &options);
     }
 }
 

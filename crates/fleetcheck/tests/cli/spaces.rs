@@ -163,6 +163,7 @@ Init == owner \in Owners /\ log = <<>>
 Next == owner' \in Owners /\ UNCHANGED log
 Grow == \E item \in 1..3 : log' = Append(log, item) /\ UNCHANGED owner
 InitMany == owner \in 1..70000 /\ log = <<>>
+Pick == owner' = (CHOOSE other \in Owners : TRUE) /\ UNCHANGED log
 Symmetry == Permutations(Owners)
 View == owner
 Moves == owner' # owner
@@ -172,8 +173,8 @@ KeepsMoving == []<><<Moves>>_owner
     );
     for (config, reason) in [
         (
-            "INIT Init NEXT Next SYMMETRY Symmetry",
-            "the configuration has a SYMMETRY\n",
+            "INIT Init NEXT Pick SYMMETRY Symmetry",
+            "has a CHOOSE among permuted values; sets can run with --symmetry off\n",
         ),
         (
             "INIT Init NEXT Next VIEW View",

@@ -86,6 +86,9 @@ impl Settings {
                 (PartialOrderReduction::default(), Some(CYCLE_REASON));
         }
         settings.symmetry_off_reason = match (options.symmetry, settings.por) {
+            _ if spec.adjustments.is_symmetry_undecided && spec.config.is_some() => {
+                Some("an evaluation fails for a permuted value that it may skip")
+            }
             _ if spec.adjustments.is_symmetry_undecided => {
                 Some("a quantifier or loop over a scalarset fails for a value that it may skip")
             }

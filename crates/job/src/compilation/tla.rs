@@ -49,10 +49,6 @@ impl SourceModel for TlaSource {
         !(self.checked.specification.list_hidden_variables()).is_empty()
     }
 
-    fn has_sound_equivalence(&self) -> bool {
-        !self.has_view() && self.checked.specification.is_provably_symmetric()
-    }
-
     fn is_machine_closed(&self, stop: &CancellationToken) -> bool {
         is_machine_closed(&self.checked.specification, stop)
     }
@@ -118,6 +114,7 @@ impl SourceModel for TlaSource {
         let options = LoweringOptions {
             checks_liveness: request.checks_liveness,
             uses_symmetry: request.uses_symmetry,
+            counts_orbits: request.is_for_sets,
             layout_hint: request.layout_hint.clone().unwrap_or_default(),
             warmup_row_count: WARMUP_ROW_COUNT,
             skips_overflow_search: !request.is_for_sets,
@@ -228,6 +225,14 @@ impl Encoding for TlaEncoding {
         self.is_symmetric
     }
 
+    fn may_skip_error(&self, remarks: &[String]) -> bool {
+        self.checked.specification.view.is_none() && self.lowered.may_skip_error(remarks)
+    }
+
+    fn is_symmetry_proved(&self) -> bool {
+        self.lowered.is_symmetry_proved() && self.checked.specification.view.is_none()
+    }
+
     fn list_assumptions(&self) -> Vec<String> {
         let specification = &self.checked.specification;
         let view = (specification.view.as_ref()).map(|view| {
@@ -235,7 +240,8 @@ impl Encoding for TlaEncoding {
             let definition = definitions.find(|it| it.body.span == view.span);
             definition.map_or("VIEW".to_owned(), |it| format!("VIEW {}", it.name))
         });
-        let symmetry = self.is_symmetric.then(|| "SYMMETRY".to_owned());
+        let is_assumed = self.is_symmetric && !self.is_symmetry_proved();
+        let symmetry = is_assumed.then(|| "SYMMETRY".to_owned());
         view.into_iter().chain(symmetry).collect()
     }
 

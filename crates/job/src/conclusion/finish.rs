@@ -20,6 +20,9 @@ use crate::{
 /// Limits the search for `Print` output in a simulation, where it delays the walks.
 const SIMULATION_PRINT_TIMEOUT: Duration = Duration::from_millis(500);
 
+const UNDECIDED_REASON: &str =
+    "symmetry reduction cannot decide a failure; the run needs --symmetry off";
+
 impl Job {
     /// Creates the result of a finished search. Replays its counterexample with the interpreter.
     pub fn finish(&self, summary: Summary) -> Result<RunResult, JobError> {
@@ -47,13 +50,15 @@ impl Job {
         self.check_summary_shape(&summary)?;
         self.refuse_empty_search(&summary)?;
         let mut adjustments = self.spec.adjustments.clone();
+        let is_undecided = self.compiled.encoding.may_skip_error(&summary.remarks);
+        adjustments.is_symmetry_undecided |= is_undecided;
         let Some(counterexample) = &summary.counterexample else {
             if !summary.unconfirmed_remarks.is_empty() {
                 adjustments.needs_flat_space = true;
                 let reason = "only a search state by state can confirm a doubt";
                 return self.request_restart(adjustments, reason);
             }
-            if self.settings.defers_liveness || summary.needs_concrete_states {
+            if self.settings.defers_liveness || summary.needs_concrete_states || is_undecided {
                 let result = self.create_result(summary, None);
                 adjustments.orbit_count = Some(result.states);
                 adjustments.orbit_facts = Some(OrbitFacts {
@@ -62,8 +67,11 @@ impl Job {
                     state_digest: result.state_digest,
                     reductions: result.reductions,
                 });
-                return self
-                    .request_restart(adjustments, "liveness needs a search without symmetry");
+                let reason = match is_undecided {
+                    true => UNDECIDED_REASON,
+                    false => "liveness needs a search without symmetry",
+                };
+                return self.request_restart(adjustments, reason);
             }
             if summary.lacks_fair_behaviour && !self.model.get_outline().has_constraints {
                 return Err(JobError::Invalid(format!(
@@ -89,13 +97,20 @@ impl Job {
             }
             return self.request_restart(adjustments, "a value lies outside the state layout");
         }
-        match Confirmation::new(self).confirm_in_any_order(counterexample)? {
-            Some(violation) => Ok(self.create_result(summary, Some(violation))),
+        let confirm = || Confirmation::new(self).confirm_in_any_order(counterexample);
+        match if is_undecided { None } else { confirm()? } {
+            Some(violation) => {
+                // The earlier search of orbits has skipped this error, so its counts are void.
+                let mut job = self.clone();
+                if adjustments.is_symmetry_undecided && violation.kind != PropertyKind::Liveness {
+                    let adjustments = &mut job.spec.adjustments;
+                    (adjustments.orbit_count, adjustments.orbit_facts) = (None, None);
+                }
+                Ok(job.create_result(summary, Some(violation)))
+            }
             None => {
                 adjustments.is_symmetry_undecided = true;
-                let reason =
-                    "symmetry reduction cannot decide a failure; the run needs --symmetry off";
-                self.request_restart(adjustments, reason)
+                self.request_restart(adjustments, UNDECIDED_REASON)
             }
         }
     }

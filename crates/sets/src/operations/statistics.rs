@@ -84,7 +84,9 @@ pub fn compute_statistics(
     let mut rule_counts =
         vec![U256::ZERO; last_rule.map_or(0, |rule| model.get_described_rule(rule) + 1)];
     for (rule, &sum) in sums[1..].iter().enumerate() {
-        add_product(&mut rule_counts[model.get_described_rule(rule)], sum, 1)?;
+        let rule = model.get_described_rule(rule);
+        let orbit = model.rule_orbits.get(rule).unwrap_or(&rule);
+        add_product(&mut rule_counts[*orbit], sum, 1)?;
     }
     Ok(SetStatistics {
         stabilizer_sum: sums[0],

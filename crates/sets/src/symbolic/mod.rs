@@ -94,6 +94,8 @@ pub struct SymbolicModel {
     /// The classes of the symmetry group, the identity first.
     pub(crate) classes: Vec<ConjugacyClass>,
     row_inversions: Vec<TermId>,
+    /// Empty, or [`OrbitCounting::rule_orbits`](fleetcheck_model::OrbitCounting::rule_orbits).
+    pub(crate) rule_orbits: Vec<usize>,
     pub(crate) checksum: Arc<StateChecksum>,
     /// Gives the ranks of the states, if they have any.
     rank_checksum: Option<Arc<StateChecksum>>,
@@ -124,6 +126,7 @@ impl SymbolicModel {
             terminals: translator.translate_conditions(&program.terminals)?,
             predicates: translator.translate_conditions(&program.predicates)?,
             classes: symmetry::list_classes(&terms, &slices, scalarsets)?,
+            rule_orbits: Vec::new(),
             row_inversions: scalarsets.map_or(Vec::new(), |layout| {
                 symmetry::list_row_inversions(&terms, &slices, layout)
             }),

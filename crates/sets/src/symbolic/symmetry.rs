@@ -5,14 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use fleetcheck_model::ScalarsetLayout;
 use fleetcheck_model::ir::Operator;
+use fleetcheck_model::{CodeRequirement, PermutationClass, ScalarsetLayout};
 use itertools::Itertools;
 
 use super::Obstacle;
 use super::execution::conjoin_all;
 use super::slices::Slices;
-use crate::term::{TermId, Terms};
+use crate::term::{Shape, TermId, Terms};
 
 const MAX_CLASS_COUNT: usize = 1024;
 /// The number of classes of a larger scalarset exceeds `MAX_CLASS_COUNT`.
@@ -20,6 +20,7 @@ const MAX_SCALARSET_SIZE: usize = 22;
 /// Bounds the depth of the terms that compare two rows.
 const MAX_COMPARED_FIELD_COUNT: usize = 16;
 
+#[derive(Clone)]
 pub struct ConjugacyClass {
     /// The number of permutations in the class.
     pub size: u128,
@@ -60,6 +61,50 @@ pub fn list_classes(
         }
     };
     Ok(cycle_types.iter().map(create_class).collect())
+}
+
+/// Converts a `class` of a learned model.
+pub fn convert_class(terms: &Terms, class: &PermutationClass) -> ConjugacyClass {
+    let conditions = (class.requirements.iter()).map(|it| convert_requirement(terms, it));
+    ConjugacyClass {
+        size: class.size,
+        is_fixed: conjoin_all(terms, conditions),
+    }
+}
+
+fn convert_requirement(terms: &Terms, requirement: &CodeRequirement) -> TermId {
+    let [source, target] = [requirement.source, requirement.target]
+        .map(|field| field.map_or(TermId::FALSE, |it| terms.create_term(Shape::Field(it))));
+    let codes = requirement.target_codes.iter();
+    let is_free = Vec::from_iter(codes.clone().map(|it| u32::from(it.is_none())));
+    let images = Vec::from_iter(codes.map(|it| it.unwrap_or(0)));
+    let is_image = terms.create_binary(
+        Operator::Equal,
+        target,
+        create_lookup(terms, source, &images, 0),
+    );
+    terms.disjoin_terms(create_lookup(terms, source, &is_free, 0), is_image)
+}
+
+/// Returns the entry of `table` at `index` minus `first_index`.
+fn create_lookup(terms: &Terms, index: TermId, table: &[u32], first_index: u32) -> TermId {
+    if table.iter().all_equal() {
+        return TermId::from_code(table.first().copied().unwrap_or(0));
+    }
+    if table.len() > 2
+        && (first_index..)
+            .zip(table)
+            .all(|(index, &entry)| index == entry)
+    {
+        return index;
+    }
+    let (low, high) = table.split_at(table.len() / 2);
+    let middle = first_index + low.len() as u32;
+    terms.create_select(
+        terms.create_binary(Operator::Less, index, TermId::from_code(middle)),
+        create_lookup(terms, index, low, first_index),
+        create_lookup(terms, index, high, middle),
+    )
 }
 
 /// Lists the descending sequences of parts up to `max_part` that sum to `total`, all ones first.

@@ -1,13 +1,15 @@
 //! The uses of the operators whose results depend on the order or the names of model values.
 
-use fleetcheck_tla::{Builtin, Span};
+use std::collections::HashSet;
+
+use fleetcheck_tla::{Builtin, Expr, Span};
 
 use super::nodes::{create_constant, list_operands};
 use super::{Code, NodeKind, Register};
 use crate::fault::grow_stack;
 use crate::value::Store;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum OrderOperator {
     Choose,
     /// It skips the elements after the one that decides it.
@@ -32,6 +34,21 @@ pub struct OrderSites {
     pub sites: Vec<(Register, OrderOperator, Span)>,
     /// Further sites cannot break a symmetry, and are not listed.
     pub is_closed: bool,
+    /// The search visits every state of an orbit, so an error that one of them skips needs no site.
+    pub ignores_skipped_errors: bool,
+    /// See [`Specification::list_symmetric_operands`](fleetcheck_tla::Specification::list_symmetric_operands).
+    pub symmetric_operands: HashSet<*const Expr>,
+}
+
+impl OrderSites {
+    pub fn watches_skipped_errors(&self) -> bool {
+        !self.is_closed && !self.ignores_skipped_errors
+    }
+
+    pub fn is_symmetric(&self, operand: &Expr) -> bool {
+        self.symmetric_operands
+            .contains(&std::ptr::from_ref(operand))
+    }
 }
 
 /// Creates the additional last operand of a builtin that is a site.

@@ -52,12 +52,13 @@ pub(super) fn compile_builtin<'a>(
         !compiler
             .specification
             .is_order_independent(operands[0].span)
+            && !compiler.order_sites.is_symmetric(&operands[0])
     });
     let recursion = (compiler.commutative_recursions.iter())
         .find(|it| std::ptr::eq(it.operands, operands) && builtin != Builtin::Union);
     let summed_set = recursion
         .map(|it| it.set)
-        .filter(|_| !compiler.order_sites.is_closed);
+        .filter(|_| compiler.order_sites.watches_skipped_errors());
     let mut operands = compiler.compile_list(operands, environment, context)?;
     if let Some(set) = summed_set {
         operands.push(compiler.compile_expression(set, environment, context)?);

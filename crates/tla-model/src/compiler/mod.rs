@@ -128,9 +128,12 @@ impl<'a> Compiler<'a> {
 
     /// Returns false if the use of `operator` with the identity `register` is not to be watched.
     fn add_order_site(&mut self, operator: OrderOperator, register: Register) -> bool {
-        let OrderSites { sites, is_closed } = &mut self.order_sites;
-        sites.extend((!*is_closed).then_some((register, operator, self.user_span)));
-        !*is_closed
+        let is_listed = match operator {
+            OrderOperator::Quantifier => self.order_sites.watches_skipped_errors(),
+            _ => !self.order_sites.is_closed,
+        };
+        (self.order_sites.sites).extend(is_listed.then_some((register, operator, self.user_span)));
+        is_listed
     }
 
     fn add_register(&mut self) -> Register {
@@ -257,6 +260,7 @@ impl<'a> Compiler<'a> {
                 let mut body = self.compile_expression(body, &inner, context)?;
                 let is_expression = |it: &CommutativeRecursion| std::ptr::eq(it.choice, expression);
                 if *binder == Binder::Choose
+                    && !self.order_sites.is_symmetric(&patterns[0].set)
                     && !self.commutative_recursions.iter().any(is_expression)
                 {
                     self.add_order_site(OrderOperator::Choose, bounds[0].0);

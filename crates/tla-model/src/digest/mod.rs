@@ -5,6 +5,7 @@
 //! over the slots of any layout. Model values that the `SYMMETRY` exchanges are hashed under the names of
 //! a [marking](crate::digest::markings), even if the search does not use the symmetry.
 
+pub mod image_ranks;
 pub mod markings;
 
 use std::sync::OnceLock;
@@ -115,6 +116,14 @@ impl EncodingHasher<'_> {
 /// Hashes values under one marking.
 struct Orbits(Marking);
 
+/// Returns the path of `variable`, which is derived if `names` lacks it.
+fn hash_variable_name(names: &[String], variable: usize) -> u64 {
+    match names.get(variable) {
+        Some(name) => xxh3_64(name.as_bytes()),
+        None => xxh3_64(&(variable - names.len()).to_le_bytes()),
+    }
+}
+
 fn hash_bytes(path: u64, kind: Kind, bytes: &[u8]) -> Exponent {
     let hash = xxh3_128_with_seed(bytes, path.wrapping_add(kind as u64));
     [hash as u64, (hash >> 64) as u64].map(|half| half >> (64 - EXPONENT_BITS))
@@ -192,7 +201,7 @@ pub struct Digest {
     checksum: Option<StateChecksum>,
     /// The logarithm of `common_factor`.
     pub common_exponent: Exponent,
-    variables: Vec<String>,
+    pub variables: Vec<String>,
     /// The other markings, each with its digest once that is needed.
     images: Vec<(Marking, OnceLock<Digest>)>,
     /// Hashes each model value under its own name, if the marking does not and the states have ranks.
@@ -238,10 +247,7 @@ impl Digest {
         let (layout, store) = (&*codec.layout, &codec.store);
         let orbits = Orbits(marking);
         let key_slots = &layout.segments[0].slots;
-        let hash_name = |variable: usize| match variables.get(variable) {
-            Some(name) => xxh3_64(name.as_bytes()),
-            None => xxh3_64(&(variable - variables.len()).to_le_bytes()),
-        };
+        let hash_name = |variable| hash_variable_name(variables, variable);
         let roots = (layout.roots.iter().enumerate())
             .filter(|&(_, &root)| layout.shapes[root].slots.end <= key_slots.end);
         let mut pending =

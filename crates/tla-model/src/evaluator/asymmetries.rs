@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use fleetcheck_frontend::Doubt;
 use fleetcheck_tla::{Builtin, DoubtName, Expr, ExprKind, Span, Specification};
 use rustc_hash::FxHashMap;
 
@@ -27,6 +28,12 @@ pub struct Asymmetries {
     /// What has been found and not yet reported.
     pub remarks: Vec<String>,
     asymmetric_registers: Vec<Register>,
+    /// The possible remarks about a *tie*: a value that differs between the states of an orbit. The others are about
+    /// an error that an evaluation skips.
+    tie_remarks: Arc<[String]>,
+    ignores_skipped_errors: bool,
+    /// An asymmetry is [`Fault::Overflow`] instead of a remark, which makes the next lowering sample its state.
+    pub is_fatal: bool,
 }
 
 fn format_remark(specification: &Specification, span: Span, cause: &str) -> String {
@@ -68,8 +75,16 @@ impl Asymmetries {
             UNNAMED_SITE,
             format_remark(specification, specification.symmetry_span, cause),
         );
+        let ignores_skipped_errors = sites.ignores_skipped_errors;
+        let value_sites = (sites.sites.iter()).filter(|it| it.1 != OrderOperator::Quantifier);
+        let tie_remarks = (value_sites.filter_map(describe_site).map(|it| it.1))
+            .chain(constant.map(describe_constant));
+        let tie_remarks = tie_remarks.collect();
         let sites = sites.sites.iter().filter_map(describe_site);
         Self {
+            tie_remarks,
+            ignores_skipped_errors,
+            is_fatal: false,
             group: Arc::new(group.clone()),
             sites: Arc::new(sites.chain([unnamed_site]).collect()),
             remarks: constant.map(describe_constant).into_iter().collect(),
@@ -97,6 +112,30 @@ impl Asymmetries {
         store.finish_sorted_set(start)
     }
 
+    pub fn get_group(&self) -> &Group {
+        &self.group
+    }
+
+    /// Whether the search has a symmetry, and no state can have a tie.
+    pub fn is_proved(&self) -> bool {
+        !self.group.is_trivial() && self.tie_remarks.is_empty()
+    }
+
+    /// Whether `remarks` have an asymmetry, and no tie.
+    pub fn has_only_skipped_errors(&self, remarks: &[String]) -> bool {
+        self.sites.values().any(|it| remarks.contains(it))
+            && !self.tie_remarks.iter().any(|it| remarks.contains(it))
+    }
+
+    /// Describes the first tie that has been found.
+    pub fn find_known_tie(&self) -> Option<String> {
+        let remark = self
+            .remarks
+            .iter()
+            .find(|it| self.tie_remarks.contains(it))?;
+        Doubt::decode_remark(remark).map(|it| format!("{}:{}: {}", it.file, it.line, it.message))
+    }
+
     /// Saves the search for further ties where one is known. That changes what evaluations read, so
     /// no decision tree may exist yet.
     pub fn ignore_known_ties(&mut self) {
@@ -107,7 +146,7 @@ impl Asymmetries {
 impl Evaluator {
     /// Under a symmetry, watches the operators of [`UNNAMED_SITE`] from now on. No decision tree may exist yet.
     pub fn enable_strict_mode(&mut self) {
-        if self.asymmetries.group.is_trivial() {
+        if self.asymmetries.group.is_trivial() || self.asymmetries.ignores_skipped_errors {
             return;
         }
         self.calls.forget_results();
@@ -187,6 +226,9 @@ impl Evaluator {
                 self.abandon_speculation()?;
             }
             let asymmetries = &mut self.asymmetries;
+            if asymmetries.is_fatal {
+                return Err(Fault::Overflow);
+            }
             asymmetries.asymmetric_registers.push(register);
             (asymmetries.remarks).push(asymmetries.sites[&register].clone());
         }

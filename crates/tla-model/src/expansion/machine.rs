@@ -7,6 +7,7 @@ use super::labels::{StepLabeler, label_step};
 use super::mixed_kinds::KindChecker;
 use super::successors::SuccessorBuilder;
 use crate::digest::Digest;
+use crate::digest::image_ranks::ImageRanks;
 use crate::fault::{Fallible, Fault};
 use crate::layout::{Halt, ValueCodec};
 use crate::symmetry::Canonicalizer;
@@ -83,6 +84,7 @@ pub struct Machine {
     kind_checker: KindChecker,
     /// The successors so far that were too long for the overflow areas.
     long_successor_count: usize,
+    pub(super) image_ranks: ImageRanks,
 }
 
 impl Machine {
@@ -96,6 +98,7 @@ impl Machine {
             firings: Firings::default(),
             kind_checker: KindChecker::default(),
             long_successor_count: 0,
+            image_ranks: ImageRanks::default(),
             runner,
         }
     }

@@ -13,6 +13,7 @@ use super::machine::Machine;
 use crate::digest::Digest;
 use crate::evaluator::BudgetPurpose;
 use crate::learning::TreeLearner;
+use crate::value::MAX_COUNTED_ORDER;
 
 /// The limit on the caches of an expander that has no memory account.
 const DEFAULT_CACHE_BYTES: u64 = 64 << 20;
@@ -410,6 +411,31 @@ impl Expander for TlaExpander {
         }
         let digest = self.digest.clone();
         convert_to_rank(self.get_machine().compute_rank_exponent(&digest, state))
+    }
+
+    fn find_least_image(
+        &mut self,
+        state: &[u64],
+        step: Option<[&[u64]; 2]>,
+    ) -> Option<(i64, Vec<u64>)> {
+        let evaluator = &self.template.runner.evaluator;
+        let (layout, asymmetries) = (evaluator.reader.get_layout(), &evaluator.asymmetries);
+        let has_all_images = layout.permutation_word == Some(layout.word_count - 1)
+            && layout.segments.len() == 1
+            && asymmetries.is_proved()
+            && asymmetries.get_group().permutations.len() <= MAX_COUNTED_ORDER;
+        let length = layout.word_count - usize::from(has_all_images);
+        step.is_none_or(|[successor, target]| successor[..length] == target[..length])
+            .then_some(())?;
+        let digest = self.digest.clone();
+        match has_all_images {
+            true => self.search_orbit(&digest, state, step),
+            false => Some((self.compute_rank(state), state.to_vec())),
+        }
+    }
+
+    fn permute_state(&mut self, state: &[u64], permutation: usize) -> Option<Vec<u64>> {
+        self.get_machine().permute_state(state, permutation)
     }
 
     fn check_state(&mut self, state: &[u64], _covers: &mut [u8]) -> Result<bool, FailureId> {

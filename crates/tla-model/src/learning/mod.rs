@@ -28,10 +28,6 @@ const MAX_FOREST_BYTES: usize = 32 << 20;
 /// Names a feature that `system` uses and that the search on sets lacks.
 pub fn find_unlearnable_feature(system: &System) -> Option<&'static str> {
     let features = [
-        (
-            !system.group.is_trivial(),
-            "the configuration has a SYMMETRY",
-        ),
         (system.view.is_some(), "the configuration has a VIEW"),
         (
             !system.action_constraints.is_empty(),

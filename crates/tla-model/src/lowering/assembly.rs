@@ -2,12 +2,16 @@
 
 use std::sync::Arc;
 
-use fleetcheck_model::{Description, Failure, FailureId, Field, Instance, Outcome, Property, Rule};
+use fleetcheck_model::{
+    Description, Failure, FailureId, Field, Instance, OrbitCounting, Outcome, Property, Rule,
+};
 use fleetcheck_tla::{DefinitionId, Diagnostic, Result, Specification};
+use rustc_hash::FxHashMap;
 
 use super::options::LoweringOptions;
 use super::overflow_search::{Findings, find_overflows};
 use super::sampling::{add_derived_values, test_predicates};
+use crate::code::Code;
 use crate::digest::Digest;
 use crate::evaluator::Evaluator;
 use crate::expansion::machine::Machine;
@@ -17,6 +21,7 @@ use crate::fault::{Fallible, Fault};
 use crate::layout::MAX_WORD_COUNT;
 use crate::memo::DEFAULT_MISS_WINDOW;
 use crate::symmetry::Canonicalizer;
+use crate::symmetry::fixed_states::list_permutation_classes;
 use crate::system::System;
 use crate::tasks::{TaskRunner, Tasks};
 use crate::value::Value;
@@ -39,14 +44,16 @@ pub struct Assembly {
 }
 
 impl Assembly {
+    /// The `initial_states` after the first `declared_count` are images of those.
     pub fn new(
         specification: &Specification,
         system: &System,
         mut evaluator: Evaluator,
-        initial_states: &[Value],
+        (initial_states, declared_count): (&[Value], usize),
         name_rule: RuleNamer,
         options: &LoweringOptions,
     ) -> Result<Self> {
+        evaluator.asymmetries.is_fatal = !system.counted_group.is_trivial();
         let codec = &mut evaluator.reader.inputs.codec;
         let word_count = codec.layout.word_count;
         if word_count > MAX_WORD_COUNT {
@@ -70,7 +77,18 @@ impl Assembly {
         let mut machine = Machine::new(runner, canonicalizer.transpose()?);
         let mut start_states = vec![0; initial_states.len() * word_count];
         let encode_state = |(index, output): (usize, &mut [u64])| {
-            let outcome = encode_start_state(&mut machine, system, initial_states[index], output);
+            let properties = if index < declared_count {
+                &system.initial_properties[..]
+            } else {
+                &[]
+            };
+            let outcome = encode_start_state(
+                &mut machine,
+                system,
+                properties,
+                initial_states[index],
+                output,
+            );
             outcome.unwrap_or_else(|fault| Outcome::Failed(fault as FailureId))
         };
         let start_outcomes = start_states
@@ -94,6 +112,31 @@ impl Assembly {
             .iter()
             .flat_map(|&it| encode_tuple(&mut self.machine, system, it));
         self.seeds.extend(states.flatten());
+    }
+
+    /// Makes a search on sets count the orbits of [`System::counted_group`], or returns why it cannot.
+    pub fn add_orbit_counting(
+        &mut self,
+        system: &System,
+        declared_start_count: usize,
+    ) -> std::result::Result<(), String> {
+        if system.counted_group.is_trivial() {
+            return Ok(());
+        }
+        let classes = list_permutation_classes(self.machine.get_codec(), &system.counted_group)
+            .map_err(|name| format!("the SYMMETRY maps {name} to a value with another encoding"))?;
+        let mut orbits = FxHashMap::default();
+        let rules = self.description.rules.iter().zip(&system.rules).enumerate();
+        let rule_orbits = rules.map(|(index, (described, rule))| {
+            *(orbits.entry((&described.instance, &rule.handler_names))).or_insert(index)
+        });
+        let rule_orbits = rule_orbits.collect();
+        self.description.orbit_counting = Some(Arc::new(OrbitCounting {
+            classes,
+            rule_orbits,
+            declared_start_count,
+        }));
+        Ok(())
     }
 
     /// Returns whether a start state needs larger overflow areas. Fails if those cannot grow.
@@ -175,13 +218,14 @@ pub fn describe_fault(fault: Fault, system: &System) -> Box<Diagnostic> {
 fn encode_start_state(
     machine: &mut Machine,
     system: &System,
+    initial_properties: &[Code],
     state: Value,
     output: &mut [u64],
 ) -> Fallible<Outcome> {
     let evaluator = &mut machine.runner.evaluator;
     let is_kept = test_predicates(evaluator, &system.constraints, state)?;
     if !is_kept && !test_predicates(evaluator, &system.invariants, state)?
-        || !test_predicates(evaluator, &system.initial_properties, state)?
+        || !test_predicates(evaluator, initial_properties, state)?
     {
         return Err(Fault::Refuted);
     }

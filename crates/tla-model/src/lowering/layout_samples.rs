@@ -176,6 +176,10 @@ impl LayoutSamples {
         self.request.headroom = raise_headroom(self.request.headroom);
     }
 
+    pub fn find_known_tie(&self) -> Option<String> {
+        self.evaluator.asymmetries.find_known_tie()
+    }
+
     pub fn has_late_values(&self) -> bool {
         self.inference.late_count > 0
     }

@@ -17,7 +17,8 @@ use crate::fault::Fault;
 use crate::layout::MAX_WORD_COUNT;
 use crate::learning::find_unlearnable_feature;
 use crate::system::{System, SystemOptions, compile_system};
-use crate::value::{export_value, import_value};
+use crate::value::functions::permute_value;
+use crate::value::{MAX_COUNTED_ORDER, export_value, import_value};
 pub use assembly::RuleNamer;
 use assembly::{Assembly, describe_fault, describe_size_limit, encode_tuple};
 use layout_samples::{HintFormat, LayoutSamples};
@@ -70,6 +71,9 @@ pub fn lower_specification(
     let system_options = SystemOptions {
         checks_liveness: options.checks_liveness,
         uses_symmetry: options.uses_symmetry,
+        counts_orbits: options.counts_orbits
+            && options.uses_symmetry
+            && !specification.symmetry.is_empty(),
     };
     let (system, mut evaluator) =
         compile_system(specification, behavior, system_options, &options.stop)?;
@@ -82,6 +86,15 @@ pub fn lower_specification(
     result.map_err(describe_fault)?;
     let mut known_states = FxHashSet::default();
     initial_states.retain(|&state| known_states.insert(state));
+    // Only a set of states that is closed under the group has orbits to count.
+    let (declared_count, mut index) = (initial_states.len(), 0);
+    while index < initial_states.len() && initial_states.len() <= MAX_CLOSED_START_STATE_COUNT {
+        let (store, state) = (evaluator.get_store(), initial_states[index]);
+        let images =
+            (system.counted_group.generators.iter()).map(|&it| permute_value(store, it, state));
+        initial_states.extend(images.filter(|&image| known_states.insert(image)));
+        index += 1;
+    }
     if witnesses.len() > MAX_WIDENING_COUNT {
         let feature = format!("a specification whose states outgrow {MAX_WIDENING_COUNT} layouts");
         return Err(Diagnostic::unsupported(None, feature));
@@ -102,7 +115,7 @@ pub fn lower_specification(
             specification,
             &system,
             samples.create_evaluator(is_open),
-            &initial_states,
+            (&initial_states, declared_count),
             name_rule,
             options,
         )
@@ -115,9 +128,19 @@ pub fn lower_specification(
         )),
         feature => feature.map(str::to_owned),
     };
+    let obstacle = obstacle.or_else(|| {
+        let order = evaluator.asymmetries.get_group().permutations.len();
+        let cause = (order > MAX_COUNTED_ORDER).then(|| {
+            format!("the SYMMETRY has {order} permutations, and the limit is {MAX_COUNTED_ORDER}")
+        });
+        (cause.or_else(|| evaluator.asymmetries.find_known_tie())).map(describe_asymmetry)
+    });
     let is_learnable = obstacle.is_none();
-    let is_closable =
-        !options.skips_overflow_search && is_learnable && witnesses.len() < MAX_CLOSED_ATTEMPTS;
+    let mut tie = None;
+    let is_closable = !options.skips_overflow_search
+        && is_learnable
+        && system.group.is_trivial()
+        && witnesses.len() < MAX_CLOSED_ATTEMPTS;
     let closed = is_closable.then(|| {
         let sampling_steps = options
             .get_sampling_steps()
@@ -136,10 +159,13 @@ pub fn lower_specification(
             MAX_OVERFLOW_SEARCH_BUDGETS * budget as usize,
         );
         if samples.is_exhaustive {
+            tie = samples.find_known_tie();
             return assemble(&samples, false).ok();
         }
         let mut is_complete = false;
         for search_index in 0..=MAX_OVERFLOW_SEARCH_COUNT {
+            tie = samples.find_known_tie();
+            tie.is_none().then_some(())?;
             let search_budget = match is_saturated && search_index == 0 {
                 true => budget / SATURATED_OVERFLOW_SEARCH_DIVISOR,
                 false => budget,
@@ -159,7 +185,7 @@ pub fn lower_specification(
         }
         None
     });
-    let (assembly, open_samples) = match closed.flatten() {
+    let (mut assembly, open_samples) = match closed.flatten() {
         Some(assembly) => (assembly, None),
         None => {
             let mut samples = collect_samples(evaluator, options.get_sampling_steps())?;
@@ -180,17 +206,26 @@ pub fn lower_specification(
     let has_late_values = open_samples
         .as_ref()
         .is_some_and(LayoutSamples::has_late_values);
+    let tie = tie.or_else(|| open_samples.as_ref()?.find_known_tie());
+    let obstacle = obstacle.or(tie.map(describe_asymmetry));
+    let is_learnable = obstacle.is_none();
     if options.skips_overflow_search && is_learnable && witnesses.is_empty() {
         (options.sample_cache).replace_entry(open_samples.map(|samples| (system_options, samples)));
     }
-    let learning_obstacle = obstacle.or_else(|| match options.skips_overflow_search {
-        true => Some("the layout is that of a flat search".to_owned()),
-        false if assembly.has_mixed_kinds_under_fairness() => {
-            Some("a variable under a fairness condition has values of different kinds".to_owned())
-        }
-        false => (assembly.has_open_layout())
-            .then(|| "a short search did not find all values of the variables".to_owned()),
-    });
+    let learning_obstacle =
+        obstacle.or_else(
+            || match options.skips_overflow_search || !system.group.is_trivial() {
+                true => Some("the layout is that of a flat search".to_owned()),
+                false if assembly.has_mixed_kinds_under_fairness() => Some(
+                    "a variable under a fairness condition has values of different kinds"
+                        .to_owned(),
+                ),
+                false if assembly.has_open_layout() => {
+                    Some("a short search did not find all values of the variables".to_owned())
+                }
+                false => assembly.add_orbit_counting(&system, declared_count).err(),
+            },
+        );
     Ok(LoweredSpecification {
         is_learnable,
         has_late_values,
@@ -201,11 +236,16 @@ pub fn lower_specification(
     })
 }
 
+fn describe_asymmetry(cause: String) -> String {
+    format!("{cause}; sets can run with --symmetry off")
+}
+
 /// Whether short random walks evaluate a `Print`. The result depends on `specification` alone.
 pub fn is_print_sampled(specification: &Specification, stop: &CancellationToken) -> bool {
     let options = SystemOptions {
         checks_liveness: false,
         uses_symmetry: false,
+        counts_orbits: false,
     };
     let compiled = (specification.behavior.as_ref())
         .and_then(|behavior| compile_system(specification, behavior, options, stop).ok());
@@ -223,6 +263,7 @@ pub fn is_machine_closed(specification: &Specification, stop: &CancellationToken
     let options = SystemOptions {
         checks_liveness: true,
         uses_symmetry: false,
+        counts_orbits: false,
     };
     (specification.behavior.as_ref())
         .and_then(|behavior| compile_system(specification, behavior, options, stop).ok())
@@ -244,6 +285,17 @@ fn create_empty_behavior() -> fleetcheck_tla::Behavior {
 impl LoweredSpecification {
     pub fn get_model(&self) -> Arc<dyn Model> {
         self.model.clone()
+    }
+
+    /// Whether no formula can tell apart the values that the `SYMMETRY` permutes, if the lowering uses one.
+    pub fn is_symmetry_proved(&self) -> bool {
+        self.system.is_symmetry_proved
+    }
+
+    /// See `Encoding::may_skip_error` of the front-end interface.
+    pub fn may_skip_error(&self, remarks: &[String]) -> bool {
+        let mut expander = self.model.lock_expander();
+        (expander.get_machine().runner.evaluator.asymmetries).has_only_skipped_errors(remarks)
     }
 
     pub fn decode_state(&self, state: &[u64]) -> State {

@@ -42,7 +42,12 @@ pub struct System {
     pub view: Option<View>,
     /// They hold in a kept state unless they fail. Without action constraints, they are among `constraints`.
     pub view_checks: Vec<Code>,
+    /// The search stores one state of each of its orbits.
     pub group: Group,
+    /// The search stores all states, and counts the orbits of this group.
+    pub counted_group: Group,
+    /// No formula can tell apart the values that one of those groups permutes.
+    pub is_symmetry_proved: bool,
     pub temporal: TemporalChecks,
     pub unsupported: Vec<Diagnostic>,
     pub labels: SourceLabels,
@@ -52,6 +57,8 @@ pub struct System {
 pub struct SystemOptions {
     pub checks_liveness: bool,
     pub uses_symmetry: bool,
+    /// The symmetry is [`System::counted_group`].
+    pub counts_orbits: bool,
 }
 
 pub fn compile_system(
@@ -62,6 +69,10 @@ pub fn compile_system(
 ) -> Result<(System, Evaluator)> {
     let mut compiler = Compiler::new(specification);
     compiler.order_sites.is_closed = !options.uses_symmetry || specification.symmetry.is_empty();
+    compiler.order_sites.ignores_skipped_errors = options.counts_orbits;
+    if !compiler.order_sites.is_closed {
+        compiler.order_sites.symmetric_operands = specification.list_symmetric_operands();
+    }
     let next = compiler.compile_formula(&behavior.next)?;
     let view = specification
         .view
@@ -78,6 +89,8 @@ pub fn compile_system(
         rules: Vec::new(),
         handler_probes: Vec::new(),
         view_checks: Vec::new(),
+        counted_group: Group::default(),
+        is_symmetry_proved: false,
         invariants: compile_formulas(&mut compiler, &specification.invariants)?,
         initial_properties: compile_formulas(&mut compiler, &specification.initial_properties)?,
         action_properties: (compile_formulas(&mut compiler, &specification.action_properties)?
@@ -129,10 +142,16 @@ pub fn compile_system(
     let mut evaluator = Evaluator::new(compiler.routines, compiler.store, stop.clone());
     evaluator.mistakes = MistakeLog::new(specification);
     evaluator.asymmetries = Asymmetries::new(specification, &system.group, &compiler.order_sites);
+    system.is_symmetry_proved = evaluator.asymmetries.is_proved();
+    // Separate handlers change the order of successors, on which a representative depends.
+    let has_ordered_successors =
+        system.view.is_some() || !system.group.is_trivial() && !system.is_symmetry_proved;
+    if options.counts_orbits {
+        system.counted_group = std::mem::take(&mut system.group);
+    }
     let has_constraints =
         !(specification.constraints.is_empty() && system.action_constraints.is_empty());
-    // Separate handlers change the order of successors, on which a representative depends.
-    let splits_handlers = system.view.is_none() && system.group.is_trivial();
+    let splits_handlers = !has_ordered_successors || options.counts_orbits;
     let mut split_action = |action: Code| {
         let (action, definitions, mut rules) = (action.into(), Vec::new(), Vec::new());
         split_rule(
@@ -145,9 +164,13 @@ pub fn compile_system(
             MAX_RULE_COUNT,
             &mut rules,
         );
+        // The names of the rules must not depend on the space.
+        if !has_ordered_successors {
+            rules = rules.iter().flat_map(split_handlers).collect();
+        }
         match splits_handlers {
-            true => (rules.iter().flat_map(split_handlers))
-                .flat_map(|rule| split_guarded_handlers(&rule, specification))
+            true => (rules.iter())
+                .flat_map(|rule| split_guarded_handlers(rule, specification))
                 .collect(),
             false => rules,
         }

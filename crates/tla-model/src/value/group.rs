@@ -6,6 +6,8 @@ use super::functions::{merge_functions, permute_value};
 use super::{Store, Value};
 
 pub const MAX_GROUP_ORDER: usize = 1 << 19;
+/// A search on sets needs a group of at most this order, so that a flat one can rank all images of a state.
+pub const MAX_COUNTED_ORDER: usize = 1 << 14;
 
 /// It has no permutations if there is no symmetry.
 #[derive(Clone, Default)]
@@ -67,16 +69,39 @@ impl Group {
     /// Lists the index of the inverse of each permutation.
     pub fn list_inverses(&self, store: &mut Store) -> Vec<usize> {
         let indexes: FxHashMap<Value, usize> = self.permutations.iter().copied().zip(0..).collect();
-        let find_inverse = |&permutation: &Value| {
-            let mut power = self.permutations[0];
-            loop {
-                match compose_permutations(store, permutation, power) {
-                    product if product == self.permutations[0] => return indexes[&power],
-                    product => power = product,
-                }
-            }
-        };
+        let find_inverse =
+            |&permutation: &Value| indexes[&self.invert_permutation(store, permutation)];
         self.permutations.iter().map(find_inverse).collect()
+    }
+
+    pub fn invert_permutation(&self, store: &mut Store, permutation: Value) -> Value {
+        let mut power = self.permutations[0];
+        loop {
+            match compose_permutations(store, permutation, power) {
+                product if product == self.permutations[0] => return power,
+                product => power = product,
+            }
+        }
+    }
+
+    /// Lists a permutation and the size of each conjugacy class, the identity first.
+    pub fn list_conjugacy_classes(&self, store: &mut Store) -> Vec<(Value, usize)> {
+        let (mut classes, mut known) = (Vec::new(), FxHashSet::default());
+        for &permutation in &self.permutations {
+            let mut pending = Vec::from_iter(known.insert(permutation).then_some(permutation));
+            let mut size = 0;
+            while let Some(member) = pending.pop() {
+                size += 1;
+                // To rename the keys and the values of a permutation is to conjugate it.
+                let conjugates = self
+                    .generators
+                    .iter()
+                    .map(|&it| permute_value(store, it, member));
+                pending.extend(conjugates.filter(|&it| known.insert(it)));
+            }
+            classes.extend((size > 0).then_some((permutation, size)));
+        }
+        classes
     }
 
     pub fn is_trivial(&self) -> bool {

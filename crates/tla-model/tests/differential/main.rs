@@ -4,6 +4,7 @@ mod assignments;
 mod generator;
 mod learning;
 mod nesting;
+mod orbits;
 mod productions;
 mod regressions;
 mod tables;

@@ -94,7 +94,13 @@ impl<'a> Inference<'a> {
     ) -> Facts<'a> {
         use Builtin::*;
         match builtin {
-            MappedVariable => return self.infer_facts(&nodes[0], scope),
+            MappedVariable => {
+                let mut facts = self.infer_facts(&nodes[0], scope);
+                if self.has_mapped_primes {
+                    facts.value_type = Type::create_any();
+                }
+                return facts;
+            }
             SelectSeq | SortSeq | FoldLeft => return self.infer_iteration(builtin, nodes, scope),
             _ => {}
         }
@@ -172,6 +178,9 @@ impl<'a> Inference<'a> {
         use Builtin::*;
         let types = Vec::from_iter(operands.iter().map(|it| it.value_type.clone()));
         let mut result = infer_result(builtin, &types);
+        if matches!(builtin, SetToSeq | ToString) {
+            self.record_ordered_operand(&nodes[0], &types[0]);
+        }
         match builtin {
             Tuple | SingletonFunction => {}
             Not | Equivalent => self.require_kind(ValueKind::Bool, operands),

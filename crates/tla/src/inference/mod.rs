@@ -41,6 +41,9 @@ pub struct Findings {
     pub partial_read: Option<HiddenRead>,
     /// The equations that assign a hidden variable a value whose evaluation may fail.
     pub partial_assignments: HashSet<Span>,
+    /// By the set of each `CHOOSE` and the operand of each `SetToSeq` or `ToString`, whether it may have a model
+    /// value that the `SYMMETRY` permutes.
+    pub ordered_operands: HashMap<*const Expr, bool>,
 }
 
 /// Analyzes the steps of `specification`, and `formulas` on them. Returns `None` if that takes too long.
@@ -58,19 +61,39 @@ pub fn infer_findings<'a>(
         assigned_types: Vec::new(),
         is_initial: true,
         is_operand: false,
+        has_mapped_primes: false,
         known_calls: HashMap::new(),
         domains: HashMap::new(),
         recursions: Vec::new(),
         visit_count: 0,
         findings: Findings::default(),
     };
-    inference.extend_variable_types(&behavior.init);
+    inference.extend_variable_types(&[&behavior.init]);
     inference.is_initial = false;
-    inference.extend_variable_types(&behavior.next);
-    for formula in formulas {
+    // The primed variables under `ENABLED` have the values that it assigns.
+    let (mut actions, predicates): (Vec<_>, Vec<_>) = formulas.iter().copied().partition(|&it| {
+        specification
+            .find_used_node([it], |node| count_enabled_operands(node) > 0)
+            .is_some()
+    });
+    actions.push(&behavior.next);
+    inference.has_mapped_primes = (specification)
+        .find_used_node(actions.iter().copied(), |node| {
+            count_enabled_operands(node) > 1
+        })
+        .is_some();
+    inference.extend_variable_types(&actions);
+    for formula in predicates {
         inference.infer_facts(formula, &Scope::default());
     }
     (!inference.is_exhausted()).then_some(inference.findings)
+}
+
+fn count_enabled_operands(node: &Expr) -> usize {
+    match &node.kind {
+        ExprKind::Builtin(crate::Builtin::Enabled, operands) => operands.len(),
+        _ => 0,
+    }
 }
 
 struct Inference<'a> {
@@ -84,6 +107,8 @@ struct Inference<'a> {
     is_initial: bool,
     /// Whether the current expression is within an operand or an argument, and so assigns no hidden variable.
     is_operand: bool,
+    /// An `ENABLED` may range over the variables of an instantiated module, which have no types.
+    has_mapped_primes: bool,
     /// The definitions without parameters that the current iteration has analyzed.
     known_calls: HashMap<DefinitionId, Facts<'a>>,
     /// The values of constant sets.
@@ -114,13 +139,13 @@ impl<'a> Inference<'a> {
         self.visit_count > MAX_VISIT_COUNT
     }
 
-    /// Adds the values that `formula` can assign, until no type changes.
-    fn extend_variable_types(&mut self, formula: &'a Expr) {
+    /// Adds the values that `formulas` can assign, until no type changes.
+    fn extend_variable_types(&mut self, formulas: &[&'a Expr]) {
         for iteration in 0.. {
             self.assigned_types = vec![Type::default(); self.variable_types.len()];
             self.known_calls.clear();
             self.findings = Findings::default();
-            self.infer_facts(formula, &Scope::default());
+            self.infer_list(formulas.iter().copied(), &Scope::default());
             let pairs = self.variable_types.iter().zip(&self.assigned_types);
             let types = Vec::from_iter(pairs.map(|(old, new)| extend_type(old, new, iteration)));
             if types == self.variable_types || self.is_exhausted() {
@@ -144,6 +169,13 @@ impl<'a> Inference<'a> {
             }
         }
         is_hidden
+    }
+
+    /// Accounts for an operator whose result depends on the order or the names of the values in `operand`.
+    fn record_ordered_operand(&mut self, operand: &Expr, value_type: &Type) {
+        let is_permuted =
+            value_type.may_contain_atom(&|it| !self.specification.is_fixed_by_symmetry(it));
+        *self.findings.ordered_operands.entry(operand).or_default() |= is_permuted;
     }
 
     /// Accounts for an operator that may fail on `operand`, unless `is_safe`.
@@ -340,6 +372,7 @@ impl<'a> Inference<'a> {
                 Type::create_boolean()
             }
             Binder::Choose => {
+                self.record_ordered_operand(&bounds[0].set, &elements[0]);
                 self.require(false, &mut body);
                 elements[0].clone()
             }

@@ -223,6 +223,17 @@ impl Type {
         count
     }
 
+    /// Whether a value may have a part that satisfies `predicate`, which is false for all but model values.
+    pub fn may_contain_atom(&self, predicate: &impl Fn(&Value) -> bool) -> bool {
+        let mut parts = (self.elements.as_deref().into_iter())
+            .chain(self.list_item_types())
+            .chain(self.maps.iter().map(|it| &it[0]));
+        self.is_any
+            || self.atoms.iter().any(predicate)
+            || (self.records.keys()).any(|keys| Self::from_values(keys).may_contain_atom(predicate))
+            || parts.any(|it| it.may_contain_atom(predicate))
+    }
+
     fn list_kinds(&self) -> impl Iterator<Item = ValueKind> {
         let has_functions = self.list_item_types().next().is_some();
         let kinds = [

@@ -174,12 +174,11 @@ fn merges_states(job: &Job) -> bool {
     description.key_word_count.is_some() || job.compiled.encoding.is_symmetric()
 }
 
-/// Whether the run can end as verified although a reachable state has a violation. Even under a proved
-/// symmetry, an evaluation that fails in one state of an orbit need not fail in the one that the search keeps.
+/// Whether the run can end as verified although a reachable state has a violation.
 fn can_hide_violation(job: &Job) -> bool {
     // The search for liveness then repeats this one without symmetry.
     let is_repeated = job.settings.defers_liveness && !job.model.get_source().has_view();
-    merges_states(job) && !is_repeated
+    merges_states(job) && !is_repeated && !job.compiled.encoding.is_symmetry_proved()
 }
 
 fn needs_required_walks(job: &Job) -> bool {
@@ -187,8 +186,7 @@ fn needs_required_walks(job: &Job) -> bool {
 }
 
 fn can_take_timed_walks(job: &Job) -> bool {
-    can_take_walks(job)
-        && (!can_hide_violation(job) || job.model.get_source().has_sound_equivalence())
+    can_take_walks(job) && !can_hide_violation(job)
 }
 
 /// Returns the depth limit of walks beside the search of `job` that may hold `max_word_count` words.

@@ -19,6 +19,7 @@ use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use self::rules::{LearnedTerms, TREES_PER_GROUP, VersionCache};
+use super::symmetry::convert_class;
 use super::{ConjugacyClass, CycleClasses, Obstacle, SymbolicModel, check_field_count};
 use crate::term::{Position, Shape, TermId, Terms};
 use crate::{SetError, SetResult};
@@ -157,6 +158,8 @@ impl Learning {
             invariants: learned.invariants,
             predicates: learned.predicates,
             rank_checksum: previous.rank_checksum.clone(),
+            classes: previous.classes.clone(),
+            rule_orbits: previous.rule_orbits.clone(),
             ..create_empty_model(
                 previous.terms.clone(),
                 previous.fields.clone(),
@@ -187,6 +190,7 @@ fn create_empty_model(
         cover_conditions: Vec::new(),
         cover_count: 0,
         row_inversions: Vec::new(),
+        rule_orbits: Vec::new(),
         fairness_rules: Vec::new(),
         cycle_classes: OnceLock::new(),
         classes: vec![ConjugacyClass {
@@ -230,10 +234,15 @@ impl SymbolicModel {
         let create_checksum = |fields| Arc::new(StateChecksum::new(fields, None));
         let checksum = create_checksum(&description.fields);
         let rank_checksum = description.rank_fields.as_deref().map(create_checksum);
-        let empty = SymbolicModel {
+        let mut empty = SymbolicModel {
             rank_checksum: rank_checksum.or_else(|| Some(checksum.clone())),
             ..create_empty_model(terms, fields, description.word_count, checksum)
         };
+        if let Some(counting) = &description.orbit_counting {
+            let classes = counting.classes.iter();
+            (empty.classes).extend(classes.map(|it| convert_class(&empty.terms, it)));
+            empty.rule_orbits.clone_from(&counting.rule_orbits);
+        }
         let learning = Learning {
             session: Mutex::new(Session {
                 learner,

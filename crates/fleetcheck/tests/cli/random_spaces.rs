@@ -1,0 +1,207 @@
+//! Random specifications with sound and unsound declarations have one result in both spaces.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
+use serde_json::Value;
+
+use crate::doubts::create_sandbox;
+use crate::support::{Output, Sandbox};
+
+const SPECIFICATION_COUNT: u64 = 60;
+
+const PREFIX: &str = r"INSTANCE FiniteSets INSTANCE Sequences
+CONSTANTS Nodes, Docs, None, First
+VARIABLES count, owner, task, links, mail, queue
+vars == <<count, owner, task, links, mail, queue>>
+Swaps == Permutations(Nodes) \cup Permutations(Docs)
+Rotations == {CHOOSE f \in Permutations(Nodes) : \A n \in Nodes : f[n] # n}
+Idle == [doc |-> None, step |-> 0]
+Max(S) == CHOOSE x \in S : \A y \in S : x >= y
+Small == Cardinality(mail) + Len(queue) + Cardinality({e \in DOMAIN links : links[e] # {}}) <= 2
+Grows == [][\E n \in Nodes : queue' \in {queue, <<>>, Append(queue, n)}]_vars";
+
+/// By variable, its updates, which may use the node `n` and the document `d`.
+const UPDATES: [(&str, &[&str]); 6] = [
+    (
+        "count",
+        &["(count + 1) % 3", r"Max({task[m].step : m \in Nodes})"],
+    ),
+    ("owner", &["n", "None"]),
+    (
+        "task",
+        &[
+            "[task EXCEPT ![n] = [doc |-> d, step |-> 1]]",
+            r"[m \in Nodes |-> IF m = n THEN [doc |-> d, step |-> count] ELSE Idle]",
+        ],
+    ),
+    (
+        "links",
+        &[
+            r"[e \in DOMAIN links |-> IF e = <<n, owner>> THEN {d} ELSE {}]",
+            r"[e \in DOMAIN links |-> IF e = <<owner, n>> THEN Docs ELSE links[e]]",
+        ],
+    ),
+    (
+        "mail",
+        &[
+            r"mail \cup {[from |-> n, doc |-> d, tag |-> count]}",
+            r"{m \in mail : m.from # n}",
+        ],
+    ),
+    ("queue", &["Append(queue, n)", "<<>>"]),
+];
+
+/// The form of each shows that it is symmetric.
+const SYMMETRIC_CONDITIONS: [&str; 8] = [
+    "TRUE",
+    "count < 2",
+    "owner # n",
+    "task[n].doc # d",
+    r"\A m \in mail : m.doc # d",
+    r"(CHOOSE i \in 0..Len(queue) : i = Len(queue) \/ queue[i + 1] = n) # 1",
+    r"Cardinality({m \in Nodes : task[m].step > 0}) < 3",
+    r"Len(queue) < 2 \/ queue[1] # queue[2]",
+];
+/// The first two have a unique choice, the next two break the symmetry, and the last two fail in some orders.
+const OTHER_CONDITIONS: [&str; 6] = [
+    r"owner = None \/ task[CHOOSE m \in Nodes : m = owner].doc # d",
+    r"Cardinality(mail) # 1 \/ (CHOOSE m \in mail : TRUE).from # n",
+    "owner # First",
+    r"Cardinality(mail) < 2 \/ (CHOOSE m \in mail : TRUE).from = n",
+    r"owner = None \/ count < 2 \/ TRUE = \E m \in Nodes : (owner :> TRUE)[m]",
+    r"queue = <<>> \/ count < 1 \/ TRUE = \E m \in Nodes : (queue[1] :> TRUE)[m]",
+];
+
+fn select_condition(random: &mut StdRng) -> &'static str {
+    match random.random_ratio(1, 12) {
+        true => OTHER_CONDITIONS.choose(random).unwrap(),
+        false => SYMMETRIC_CONDITIONS.choose(random).unwrap(),
+    }
+}
+
+fn generate_action(random: &mut StdRng) -> String {
+    let mut updates = UPDATES
+        .iter()
+        .map(|(name, values)| match random.random_ratio(1, 3) {
+            true => format!("{name}' = {}", values.choose(random).unwrap()),
+            false => format!("UNCHANGED {name}"),
+        });
+    let updates = updates.join(r" /\ ");
+    format!(r"({}) /\ {updates}", select_condition(random))
+}
+
+fn generate_sandbox(seed: u64) -> Sandbox {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let actions = (0..4).map(|index| format!("Act{index}(n, d) == {}", generate_action(random)));
+    let actions = actions.collect_vec().join("\n");
+    let owner = ["= None", r"\in Nodes", "= First"].choose(random).unwrap();
+    let invariant = [(); 3].map(|()| format!("({})", select_condition(random)));
+    let body = format!(
+        r#"\* Generated.
+{PREFIX}
+Init == /\ count = 0 /\ owner {owner} /\ task = [n \in Nodes |-> Idle] /\ mail = {{}} /\ queue = <<>>
+        /\ links = [e \in Nodes \X Nodes |-> {{}}]
+{actions}
+Next == \E n \in Nodes : \/ \E d \in Docs : Act0(n, d) \/ Act1(n, d)
+                         \/ \E d \in Docs \ {{task[n].doc}} : Act2(n, d) \/ Act3(n, d)
+Safe == \A n \in Nodes, d \in Docs : {}"#,
+        invariant.join(r" \/ ")
+    );
+    let group = ["Swaps", "Swaps", "Rotations"].choose(random).unwrap();
+    let property = ["", "", "", "PROPERTY Grows"].choose(random).unwrap();
+    let config = format!(
+        "INIT Init NEXT Next INVARIANT Safe CONSTRAINT Small SYMMETRY {group} {property} CHECK_DEADLOCK FALSE
+CONSTANTS Nodes = {{a, b, c}} Docs = {{x, y}} None = None First = b"
+    );
+    create_sandbox(&body, &config)
+}
+
+fn check_main(sandbox: &Sandbox, options: &str) -> Value {
+    let command = format!("check Main.tla --json --threads 1 {options}");
+    Output::from(sandbox.create_command(&command).output().unwrap()).parse_json()
+}
+
+/// Returns what the specification of `seed` has reached.
+fn compare_symmetric_spaces(seed: u64) -> &'static str {
+    let sandbox = generate_sandbox(seed);
+    let text = sandbox.read_file("Main.tla") + &sandbox.read_file("Main.cfg");
+    let [flat, sets] = ["--space flat", "--space sets"].map(|it| check_main(&sandbox, it));
+    assert!(flat["verdict"].is_string(), "{flat}\n{text}");
+    if let Some(error) = sets["error"].as_str() {
+        assert!(error.contains("--space sets cannot run"), "{error}\n{text}");
+        let is_asymmetric = error.contains("SYMMETRY may not hold");
+        assert!(
+            !is_asymmetric
+                || flat["bounds"]["assumptions"]
+                    .to_string()
+                    .contains("SYMMETRY")
+        );
+        return if is_asymmetric {
+            "asymmetric"
+        } else {
+            "no layout"
+        };
+    }
+    let is_proved = !sets["bounds"]["assumptions"]
+        .to_string()
+        .contains("SYMMETRY");
+    let has_skipped_error = flat["reductions"]["symmetry_off_reason"].is_string();
+    let fields: &[_] = match (sets["verdict"] == "verified", is_proved) {
+        (true, _) => &[
+            "/states",
+            "/transitions",
+            "/state_digest",
+            "/rule_coverage",
+            "/bounds",
+        ],
+        (false, true) if has_skipped_error => &["/violation"],
+        (false, true) => &["/violation", "/states", "/level_counts"],
+        (false, false) => &[],
+    };
+    for field in fields.iter().chain(&["/verdict"]) {
+        assert_eq!(
+            flat.pointer(field),
+            sets.pointer(field),
+            "{field} of seed {seed}:\n{text}"
+        );
+    }
+    match (sets["verdict"] == "verified", is_proved) {
+        _ if has_skipped_error => "skipped error",
+        (true, true) => "proved",
+        (true, false) => "without a tie",
+        (false, _) => "violation",
+    }
+}
+
+#[track_caller]
+fn assert_outcomes(compare: fn(u64) -> &'static str, expected_counts: &[(&str, usize)]) {
+    let outcomes: Vec<_> = (0..SPECIFICATION_COUNT)
+        .into_par_iter()
+        .map(compare)
+        .collect();
+    let counts = BTreeMap::from_iter(outcomes.into_iter().counts());
+    println!("{counts:?}");
+    for (outcome, min_count) in expected_counts {
+        assert!(
+            counts.get(outcome) >= Some(min_count),
+            "too few {outcome:?} in {counts:?}"
+        );
+    }
+}
+
+#[test]
+fn a_symmetry_gives_one_result_in_both_spaces() {
+    let expected_counts = [
+        ("proved", 10),
+        ("without a tie", 2),
+        ("violation", 5),
+        ("skipped error", 1),
+        ("asymmetric", 2),
+    ];
+    assert_outcomes(compare_symmetric_spaces, &expected_counts);
+}

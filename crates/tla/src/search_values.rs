@@ -57,8 +57,8 @@ impl Specification {
         None
     }
 
-    /// Replaces each node of the definitions for which `replace` returns another.
-    fn replace_nodes(&mut self, replace: &impl Fn(&Expr) -> Option<ExprKind>) {
+    /// Replaces each node of the definitions and of the next-state action for which `replace` returns another.
+    pub(crate) fn replace_nodes(&mut self, replace: &impl Fn(&Expr) -> Option<ExprKind>) {
         fn visit(node: &mut Expr, replace: &impl Fn(&Expr) -> Option<ExprKind>) {
             match replace(node) {
                 Some(kind) => node.kind = kind,
@@ -68,6 +68,7 @@ impl Specification {
         self.definitions
             .iter_mut()
             .for_each(|it| visit(&mut it.body, replace));
+        (self.behavior.iter_mut()).for_each(|it| visit(&mut it.next, replace));
     }
 
     /// Returns a copy in which `TLCGet("level")` reads a new last variable, if only messages use it.

@@ -52,6 +52,8 @@ pub struct Specification {
     /// The formula of the `SYMMETRY`, if it has generators.
     pub symmetry_span: Span,
     pub view: Option<Expr>,
+    /// The variables that a proved `VIEW` has hidden, each with the value that replaces its initial ones.
+    pub frozen_variables: Vec<(VariableId, Value)>,
     pub alias: Option<Expr>,
     /// Constant formulas that must hold after a complete search; see [`Self::bind_counts`].
     pub postconditions: Vec<Named<Expr>>,
@@ -218,11 +220,17 @@ impl Specification {
     }
 
     pub(crate) fn add_warning(&mut self, span: Span, message: &str) {
-        let (file_name, line) = (
-            &self.sources[span.file as usize].name,
-            self.get_line_number(span),
-        );
-        self.warnings.push(format!("{file_name}:{line}: {message}"));
+        self.warnings
+            .push(format!("{}: {message}", self.format_location(span)));
+    }
+
+    /// Returns the file name and the line.
+    pub fn format_location(&self, span: Span) -> String {
+        format!(
+            "{}:{}",
+            self.sources[span.file as usize].name,
+            self.get_line_number(span)
+        )
     }
 
     pub fn get_source_text(&self, span: Span) -> &str {

@@ -4,9 +4,11 @@
 //! properties, so the view hides no violation other than a failure of such an assignment, for which see
 //! [`inference`](crate::inference).
 
+mod freezing;
+
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use crate::inference::{HiddenRead, infer_findings};
+use crate::inference::{Findings, HiddenRead, infer_findings};
 use crate::limits::grow_stack;
 use crate::{
     Binder, Builtin, Definition, DefinitionId, Expr, ExprKind, LocalId, Specification, VariableId,
@@ -33,11 +35,16 @@ impl Specification {
 
     /// Lists the declared variables that are not whole items of the view.
     pub fn list_hidden_variables(&self) -> VariableSet {
+        self.split_view().0
+    }
+
+    /// Returns the hidden variables, and an item of the view that is no variable.
+    fn split_view(&self) -> (VariableSet, Option<&Expr>) {
         let Some(view) = &self.view else {
-            return VariableSet::new();
+            return Default::default();
         };
         let mut hidden = VariableSet::from_iter(0..self.count_declared_variables());
-        let (mut pending, mut entered) = (vec![view], HashSet::new());
+        let (mut pending, mut entered, mut other) = (vec![view], HashSet::new(), None);
         while let Some(node) = pending.pop() {
             match &node.kind {
                 ExprKind::Variable(variable) => _ = hidden.remove(variable),
@@ -47,10 +54,10 @@ impl Specification {
                 ExprKind::Call(id, arguments) if arguments.is_empty() && entered.insert(id) => {
                     pending.push(&self.definitions[*id].body);
                 }
-                _ => {}
+                _ => other = Some(node),
             }
         }
-        hidden
+        (hidden, other)
     }
 
     /// Lists the indexes of the invariants that can differ between states with equal views. One that reads
@@ -77,7 +84,17 @@ impl Specification {
 
     /// Returns a use of a hidden variable on which a step, its failure, a constraint or a safety property depends.
     pub fn find_hidden_read(&self) -> Option<HiddenRead> {
-        let (hidden, view) = (self.list_hidden_variables(), self.view.as_ref()?);
+        self.analyze_hidden_variables().err()
+    }
+
+    /// Fails with the result of [`Self::find_hidden_read`].
+    fn analyze_hidden_variables(&self) -> Result<Findings, HiddenRead> {
+        let hidden = self.list_hidden_variables();
+        let (Some(view), Some(behavior), Some(&first)) =
+            (&self.view, &self.behavior, hidden.first())
+        else {
+            return Ok(Findings::default());
+        };
         // The new value of a variable of which the view has a part can change the view.
         let is_unused = |it: &VariableId| self.find_variable(view, &[*it].into()).is_none();
         let mut finder = ReadFinder {
@@ -94,15 +111,14 @@ impl Specification {
             &self.invariants,
             &self.action_properties,
         ];
-        let behavior = self.behavior.as_ref()?;
         let formulas = Vec::from_iter(named.into_iter().flatten().map(|it| &it.formula));
-        (finder.list_assignments(&behavior.next).err())
-            .or_else(|| (formulas.iter()).find_map(|it| self.find_variable(it, &finder.hidden)))
-            .or_else(|| {
-                let variable = *finder.hidden.first()?;
-                let findings = infer_findings(self, &finder.hidden, &formulas);
-                findings.map_or(Some((view.span, variable)), |it| it.partial_read)
-            })
+        finder.list_assignments(&behavior.next)?;
+        (formulas
+            .iter()
+            .find_map(|it| self.find_variable(it, &finder.hidden)))
+        .map_or(Ok(()), Err)?;
+        let findings = infer_findings(self, &finder.hidden, &formulas).ok_or((view.span, first))?;
+        findings.partial_read.map_or(Ok(findings), Err)
     }
 }
 

@@ -71,7 +71,7 @@ Init == count = 0 /\ owner = (CHOOSE node \in Nodes : TRUE) /\ members = {{}} /\
 Next == {}
 Safe == {invariant}
 Swaps == Permutations(Nodes)
-View == <<count, owner, members>>",
+View == <<count, owner, members, 0>>",
         actions.join(r" \/ ")
     )
 }

@@ -16,7 +16,7 @@ const SPECIFICATION_COUNT: u64 = 60;
 
 const PREFIX: &str = r"INSTANCE FiniteSets INSTANCE Sequences
 CONSTANTS Nodes, Docs, None, First
-VARIABLES count, owner, task, links, mail, queue
+VARIABLES count, owner, task, links, mail, queue, ghost
 vars == <<count, owner, task, links, mail, queue>>
 Swaps == Permutations(Nodes) \cup Permutations(Docs)
 Rotations == {CHOOSE f \in Permutations(Nodes) : \A n \in Nodes : f[n] # n}
@@ -78,16 +78,34 @@ const OTHER_CONDITIONS: [&str; 6] = [
 ];
 
 fn select_condition(random: &mut StdRng) -> &'static str {
-    match random.random_ratio(1, 12) {
+    match random.random_ratio(1, 8) {
         true => OTHER_CONDITIONS.choose(random).unwrap(),
         false => SYMMETRIC_CONDITIONS.choose(random).unwrap(),
     }
 }
 
-fn generate_action(random: &mut StdRng) -> String {
-    let mut updates = UPDATES
-        .iter()
-        .map(|(name, values)| match random.random_ratio(1, 3) {
+/// The initial value and the updates of a variable that the view hides. The last two can fail on its value.
+const HIDDEN_VARIABLES: [(&str, &[&str]); 7] = [
+    (
+        "0",
+        &["ghost + 1", "IF ghost > count THEN ghost ELSE count"],
+    ),
+    ("<<>>", &["Append(ghost, <<n, task[n].doc>>)", "<<>>"]),
+    ("{}", &[r"ghost \cup {[node |-> n, doc |-> d]}"]),
+    (r"[m \in Nodes |-> 0]", &["[ghost EXCEPT ![n] = @ + 1]"]),
+    (
+        "None",
+        &["<<n, d>>", r"IF count = 2 THEN Head(queue) ELSE None"],
+    ),
+    ("0", &["<<1, 2, 3>>[ghost + 1]"]),
+    ("{}", &[r"ghost \cup {count}", r"ghost \cup {count = 2}"]),
+];
+
+fn generate_action(random: &mut StdRng, ghost_updates: &[&str]) -> String {
+    let mut updates =
+        (UPDATES.into_iter().chain([("ghost", ghost_updates)])).map(|(name, values)| match random
+            .random_ratio(1, 3)
+        {
             true => format!("{name}' = {}", values.choose(random).unwrap()),
             false => format!("UNCHANGED {name}"),
         });
@@ -95,9 +113,18 @@ fn generate_action(random: &mut StdRng) -> String {
     format!(r"({}) /\ {updates}", select_condition(random))
 }
 
-fn generate_sandbox(seed: u64) -> Sandbox {
+fn generate_sandbox(seed: u64, has_view: bool) -> Sandbox {
     let random = &mut StdRng::seed_from_u64(seed);
-    let actions = (0..4).map(|index| format!("Act{index}(n, d) == {}", generate_action(random)));
+    let (ghost, ghost_updates) = match has_view {
+        true => *HIDDEN_VARIABLES.choose(random).unwrap(),
+        false => ("0", &["0"][..]),
+    };
+    let actions = (0..4).map(|index| {
+        format!(
+            "Act{index}(n, d) == {}",
+            generate_action(random, ghost_updates)
+        )
+    });
     let actions = actions.collect_vec().join("\n");
     let owner = ["= None", r"\in Nodes", "= First"].choose(random).unwrap();
     let invariant = [(); 3].map(|()| format!("({})", select_condition(random)));
@@ -105,17 +132,23 @@ fn generate_sandbox(seed: u64) -> Sandbox {
         r#"\* Generated.
 {PREFIX}
 Init == /\ count = 0 /\ owner {owner} /\ task = [n \in Nodes |-> Idle] /\ mail = {{}} /\ queue = <<>>
-        /\ links = [e \in Nodes \X Nodes |-> {{}}]
+        /\ ghost = {ghost} /\ links = [e \in Nodes \X Nodes |-> {{}}]
 {actions}
 Next == \E n \in Nodes : \/ \E d \in Docs : Act0(n, d) \/ Act1(n, d)
                          \/ \E d \in Docs \ {{task[n].doc}} : Act2(n, d) \/ Act3(n, d)
-Safe == \A n \in Nodes, d \in Docs : {}"#,
-        invariant.join(r" \/ ")
+Safe == \A n \in Nodes, d \in Docs : {} \/ ~Small \/ count < {}"#,
+        invariant.join(r" \/ "),
+        random.random_range(1..4)
     );
     let group = ["Swaps", "Swaps", "Rotations"].choose(random).unwrap();
     let property = ["", "", "", "PROPERTY Grows"].choose(random).unwrap();
+    let reductions = match (has_view, random.random_ratio(1, 2)) {
+        (true, true) => "VIEW vars".to_owned(),
+        (true, false) => format!("VIEW vars SYMMETRY {group}"),
+        (false, _) => format!("SYMMETRY {group}"),
+    };
     let config = format!(
-        "INIT Init NEXT Next INVARIANT Safe CONSTRAINT Small SYMMETRY {group} {property} CHECK_DEADLOCK FALSE
+        "INIT Init NEXT Next INVARIANT Safe CONSTRAINT Small {reductions} {property} CHECK_DEADLOCK FALSE
 CONSTANTS Nodes = {{a, b, c}} Docs = {{x, y}} None = None First = b"
     );
     create_sandbox(&body, &config)
@@ -127,13 +160,19 @@ fn check_main(sandbox: &Sandbox, options: &str) -> Value {
 }
 
 /// Returns what the specification of `seed` has reached.
-fn compare_symmetric_spaces(seed: u64) -> &'static str {
-    let sandbox = generate_sandbox(seed);
+fn compare_spaces(sandbox: &Sandbox, seed: u64) -> &'static str {
     let text = sandbox.read_file("Main.tla") + &sandbox.read_file("Main.cfg");
-    let [flat, sets] = ["--space flat", "--space sets"].map(|it| check_main(&sandbox, it));
+    let [flat, sets] = ["--space flat", "--space sets"].map(|it| check_main(sandbox, it));
     assert!(flat["verdict"].is_string(), "{flat}\n{text}");
     if let Some(error) = sets["error"].as_str() {
         assert!(error.contains("--space sets cannot run"), "{error}\n{text}");
+        if error.contains("--view off") {
+            assert!(
+                flat["bounds"]["assumptions"].to_string().contains("VIEW"),
+                "{text}"
+            );
+            return "hidden read";
+        }
         let is_asymmetric = error.contains("SYMMETRY may not hold");
         assert!(
             !is_asymmetric
@@ -144,7 +183,11 @@ fn compare_symmetric_spaces(seed: u64) -> &'static str {
         return if is_asymmetric {
             "asymmetric"
         } else {
-            "no layout"
+            if flat["verdict"] == "verified" {
+                "no layout"
+            } else {
+                "no layout beside a violation"
+            }
         };
     }
     let is_proved = !sets["bounds"]["assumptions"]
@@ -203,5 +246,52 @@ fn a_symmetry_gives_one_result_in_both_spaces() {
         ("skipped error", 1),
         ("asymmetric", 2),
     ];
-    assert_outcomes(compare_symmetric_spaces, &expected_counts);
+    assert_outcomes(
+        |seed| compare_spaces(&generate_sandbox(seed, false), seed),
+        &expected_counts,
+    );
+}
+
+#[test]
+fn a_dropped_view_gives_the_result_of_a_search_of_views() {
+    let compare = |seed| {
+        let sandbox = generate_sandbox(seed, true);
+        let outcome = compare_spaces(&sandbox, seed);
+        let text = sandbox.read_file("Main.tla");
+        let result = check_main(&sandbox, "--space flat --allow all");
+        // An item that is no variable keeps the view, and adds nothing to it.
+        sandbox.write_file(
+            "Main.tla",
+            text.replace("Swaps ==", "Kept == <<vars, 0>> Swaps =="),
+        );
+        sandbox.write_file(
+            "Main.cfg",
+            sandbox
+                .read_file("Main.cfg")
+                .replace("VIEW vars", "VIEW Kept"),
+        );
+        let expected = check_main(&sandbox, "--space flat --allow all");
+        assert!(
+            expected["bounds"]["assumptions"]
+                .to_string()
+                .contains("VIEW"),
+            "{expected}"
+        );
+        let fields: &[_] = match result["verdict"] == "verified" {
+            true => &["/verdict", "/states", "/transitions"],
+            false => &["/verdict"],
+        };
+        for field in fields {
+            assert_eq!(
+                result.pointer(field),
+                expected.pointer(field),
+                "{field} of seed {seed}:\n{text}"
+            );
+        }
+        outcome
+    };
+    assert_outcomes(
+        compare,
+        &[("proved", 10), ("violation", 3), ("hidden read", 3)],
+    );
 }

@@ -8,7 +8,8 @@ use crate::support::{Sandbox, assert_contains};
 
 const SYMMETRIC: &str = "INIT Init NEXT Next INVARIANT Safe SYMMETRY Swaps
 CONSTANTS First = a None = m Nodes = {a, z}";
-/// Has few states under either reduction, and infinitely many without both.
+/// Has few states under either reduction, and infinitely many without both. The constant in the view keeps
+/// it from being dropped.
 const UNBOUNDED: &str = "VIEW View CONSTANT Increment = 1";
 const BOUNDED: &str = "CONSTANT Increment = 0";
 
@@ -18,7 +19,7 @@ fn create_symmetric_sandbox(invariant: &str, config: &str) -> Sandbox {
         r"INSTANCE FiniteSets INSTANCE Bags INSTANCE Sequences
 CONSTANTS Nodes, None, First, Increment
 VARIABLES owner, members, ticks
-Swaps == Permutations(Nodes)  View == <<owner, members>>
+Swaps == Permutations(Nodes)  View == <<owner, members, 0>>
 Init == owner = (CHOOSE node \in Nodes : TRUE) /\ members = {{}} /\ ticks = 0
 Next == owner' \in Nodes /\ members' = Nodes /\ ticks' = ticks + Increment
 Ext == INSTANCE SequencesExt
@@ -226,7 +227,7 @@ fn a_conditional_fold_is_a_doubt_unless_it_is_a_maximum_or_a_minimum() {
     ] {
         let body = format!(
             r"INSTANCE FiniteSetsExt CONSTANT Nodes VARIABLES owner, ticks
-Swaps == Permutations(Nodes)  View == owner  Larger(a, b) == IF a > b THEN a ELSE b
+Swaps == Permutations(Nodes)  View == <<owner, 0>>  Larger(a, b) == IF a > b THEN a ELSE b
 Init == owner \in Nodes /\ ticks = 0  Next == owner' \in Nodes /\ ticks' = ticks + 1
 weight == [n \in Nodes |-> IF n = owner THEN 2 ELSE 1]
 Safe == FoldSet(LAMBDA n, m : {step}, 0, Nodes) < 99"

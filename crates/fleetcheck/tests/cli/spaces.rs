@@ -165,7 +165,7 @@ Grow == \E item \in 1..3 : log' = Append(log, item) /\ UNCHANGED owner
 InitMany == owner \in 1..70000 /\ log = <<>>
 Pick == owner' = (CHOOSE other \in Owners : TRUE) /\ UNCHANGED log
 Symmetry == Permutations(Owners)
-View == owner
+Length == <<Len(log), {owner}>>
 Moves == owner' # owner
 KeepsMoving == []<><<Moves>>_owner
 ====
@@ -177,8 +177,8 @@ KeepsMoving == []<><<Moves>>_owner
             "has a CHOOSE among permuted values; sets can run with --symmetry off\n",
         ),
         (
-            "INIT Init NEXT Next VIEW View",
-            "the configuration has a VIEW\n",
+            "INIT Init NEXT Next VIEW Length",
+            "depends on `owner`, all or part of which the VIEW hides; sets can run with --view off\n",
         ),
         (
             "INIT Init NEXT Next ACTION_CONSTRAINT Moves",

@@ -1,7 +1,7 @@
 //! Selects the front end of a model.
 
 use fleetcheck_frontend::{Oracle, Outline, SourceModel, Sources};
-use fleetcheck_model::CancellationToken;
+use fleetcheck_model::{CancellationToken, DeadlockMode};
 use fleetcheck_tla::frontend::CheckedSpecification;
 
 use crate::compilation::tla::TlaSource;
@@ -33,7 +33,11 @@ fn load_source(spec: &RunSpec, stop: &CancellationToken) -> Result<Box<dyn Sourc
             } else if spec.options.view == Some(false) {
                 checked.specification.remove_view();
             }
-            Box::new(TlaSource::new(checked))
+            // A step that changes only a hidden variable prevents such a deadlock.
+            let may_freeze = spec.options.deadlock != Some(DeadlockMode::Stuttering)
+                && !checked.specification.list_hidden_variables().is_empty();
+            let frozen = may_freeze.then(|| checked.specification.freeze_hidden_variables(stop));
+            Box::new(TlaSource::new(checked, frozen.and_then(Result::ok)))
         }
         None => Box::new(fleetcheck_murphi::load_model(&sources)?),
     })

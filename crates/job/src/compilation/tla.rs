@@ -20,15 +20,22 @@ const WARMUP_ROW_COUNT: u64 = 1 << 14;
 
 pub(crate) struct TlaSource {
     checked: Arc<CheckedSpecification>,
+    /// Replaces the specification in a search, if its `VIEW` is proved.
+    frozen: Option<Specification>,
     sample_cache: Arc<SampleCache>,
 }
 
 impl TlaSource {
-    pub fn new(checked: CheckedSpecification) -> Self {
+    pub fn new(checked: CheckedSpecification, frozen: Option<Specification>) -> Self {
         Self {
             checked: checked.into(),
+            frozen,
             sample_cache: Arc::default(),
         }
+    }
+
+    fn get_searched_specification(&self) -> &Specification {
+        self.frozen.as_ref().unwrap_or(&self.checked.specification)
     }
 }
 
@@ -42,11 +49,11 @@ impl SourceModel for TlaSource {
     }
 
     fn has_view(&self) -> bool {
-        self.checked.specification.view.is_some()
+        self.get_searched_specification().view.is_some()
     }
 
     fn has_hidden_variables(&self) -> bool {
-        !(self.checked.specification.list_hidden_variables()).is_empty()
+        !(self.get_searched_specification().list_hidden_variables()).is_empty()
     }
 
     fn is_machine_closed(&self, stop: &CancellationToken) -> bool {
@@ -108,7 +115,7 @@ impl SourceModel for TlaSource {
         request: &LowerRequest,
         stop: &CancellationToken,
     ) -> Result<Lowered, SourceError> {
-        let checked = &self.checked;
+        let (checked, searched) = (&self.checked, self.get_searched_specification());
         checked.check_assumptions(stop)?;
         #[allow(clippy::needless_update, reason = "tests add fields")]
         let options = LoweringOptions {
@@ -132,22 +139,16 @@ impl SourceModel for TlaSource {
                 ..Instance::default()
             }
         };
-        let lowered =
-            lower_specification(&checked.specification, &options, &name_rule).map_err(|error| {
-                // The lowering has no location for an error in the initial predicate.
-                let located = (error.span.is_none() && error.kind == ErrorKind::Invalid)
-                    .then(|| checked.find_initial_error(stop));
-                located
-                    .flatten()
-                    .unwrap_or_else(|| checked.specification.report_error(&error))
-            })?;
-        if request.checks_liveness
-            && lowered
-                .get_model()
-                .get_description()
-                .key_word_count
-                .is_some()
-        {
+        let lowered = lower_specification(searched, &options, &name_rule).map_err(|error| {
+            // The lowering has no location for an error in the initial predicate.
+            let located = (error.span.is_none() && error.kind == ErrorKind::Invalid)
+                .then(|| checked.find_initial_error(stop));
+            located
+                .flatten()
+                .unwrap_or_else(|| checked.specification.report_error(&error))
+        })?;
+        let has_keys = (lowered.get_model().get_description().key_word_count).is_some();
+        if request.checks_liveness && (has_keys || self.frozen.is_some()) {
             let span = checked.specification.view.as_ref().map(|view| view.span);
             let message = "liveness under a VIEW is not supported, because a cycle of views need \
                 not be a cycle of states; remove the VIEW, or give --skip-liveness";
@@ -164,7 +165,8 @@ impl SourceModel for TlaSource {
             encoding: Box::new(TlaEncoding {
                 checked: checked.clone(),
                 lowered,
-                doubts: list_doubts(&checked.specification, request.checks_liveness),
+                doubts: list_doubts(searched, request.checks_liveness),
+                has_view: self.has_view(),
                 is_symmetric: request.uses_symmetry && self.has_symmetry(),
             }),
             symmetry: LoweredSymmetry::None,
@@ -175,10 +177,12 @@ impl SourceModel for TlaSource {
 
 /// Lists the doubts about the `VIEW`, and about the constraints of a search that `checks_liveness`.
 fn list_doubts(specification: &Specification, checks_liveness: bool) -> Vec<Doubt> {
-    let mut doubts = Vec::from_iter(specification.find_hidden_read().map(|(span, variable)| {
-        let name = &specification.variables[variable];
-        let message = format!("this line depends on `{name}`, all or part of which the VIEW hides");
-        specification.create_doubt(DoubtName::View, span, message)
+    let mut doubts = Vec::from_iter(specification.find_hidden_read().map(|read| {
+        specification.create_doubt(
+            DoubtName::View,
+            read.0,
+            specification.describe_hidden_read(read),
+        )
     }));
     let constraints = (specification.constraints.iter()).chain(&specification.action_constraints);
     let names = itertools::join(constraints.clone().map(|it| &it.name), " or ");
@@ -204,6 +208,7 @@ struct TlaEncoding {
     checked: Arc<CheckedSpecification>,
     lowered: LoweredSpecification,
     is_symmetric: bool,
+    has_view: bool,
     doubts: Vec<Doubt>,
 }
 
@@ -226,20 +231,22 @@ impl Encoding for TlaEncoding {
     }
 
     fn may_skip_error(&self, remarks: &[String]) -> bool {
-        self.checked.specification.view.is_none() && self.lowered.may_skip_error(remarks)
+        !self.has_view && self.lowered.may_skip_error(remarks)
     }
 
     fn is_symmetry_proved(&self) -> bool {
-        self.lowered.is_symmetry_proved() && self.checked.specification.view.is_none()
+        self.lowered.is_symmetry_proved() && !self.has_view
     }
 
     fn list_assumptions(&self) -> Vec<String> {
         let specification = &self.checked.specification;
-        let view = (specification.view.as_ref()).map(|view| {
-            let mut definitions = specification.definitions.iter();
-            let definition = definitions.find(|it| it.body.span == view.span);
-            definition.map_or("VIEW".to_owned(), |it| format!("VIEW {}", it.name))
-        });
+        let view = (specification.view.as_ref())
+            .filter(|_| self.has_view)
+            .map(|view| {
+                let mut definitions = specification.definitions.iter();
+                let definition = definitions.find(|it| it.body.span == view.span);
+                definition.map_or("VIEW".to_owned(), |it| format!("VIEW {}", it.name))
+            });
         let is_assumed = self.is_symmetric && !self.is_symmetry_proved();
         let symmetry = is_assumed.then(|| "SYMMETRY".to_owned());
         view.into_iter().chain(symmetry).collect()

@@ -226,6 +226,17 @@ impl Digest {
         digest
     }
 
+    /// Omits variables that have the given values in every state, and that no permutation changes.
+    pub fn omit_variables(&mut self, store: &Store, values: &[(usize, Value)]) {
+        let exponent = values
+            .iter()
+            .fold(self.common_exponent, |sum, &(variable, value)| {
+                let path = hash_variable_name(&self.variables, variable);
+                subtract_exponents(sum, self.orbits.hash_value(store, path, value))
+            });
+        self.common_factor = raise_generator(exponent);
+    }
+
     /// Lists the digests of all markings. The mean of their terms of a state is the mean term of its orbit.
     pub fn list_images(&self, codec: &ValueCodec) -> Vec<&Self> {
         let is_tabulated =

@@ -28,7 +28,6 @@ const MAX_FOREST_BYTES: usize = 32 << 20;
 /// Names a feature that `system` uses and that the search on sets lacks.
 pub fn find_unlearnable_feature(system: &System) -> Option<&'static str> {
     let features = [
-        (system.view.is_some(), "the configuration has a VIEW"),
         (
             !system.action_constraints.is_empty(),
             "the configuration has an ACTION_CONSTRAINT",

@@ -65,7 +65,9 @@ impl Assembly {
             Canonicalizer::new(codec, &system.group, miss_window)
                 .ok_or_else(|| Diagnostic::unsupported(None, feature))
         });
-        let digest = Arc::new(Digest::new(specification, codec));
+        let mut digest = Digest::new(specification, codec);
+        digest.omit_variables(&codec.store, &system.frozen_values);
+        let digest = Arc::new(digest);
         let mut description = describe_system(specification, system, &evaluator, name_rule);
         description.start_states = vec![Instance::default(); initial_states.len()];
         description.rank_fields =

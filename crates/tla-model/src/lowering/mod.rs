@@ -84,6 +84,8 @@ pub fn lower_specification(
     let (mut initial_states, result) =
         list_successors(&mut evaluator, &system.init.clone().into(), None);
     result.map_err(describe_fault)?;
+    (initial_states.iter_mut())
+        .for_each(|it| *it = system.freeze_state(evaluator.get_store(), *it));
     let mut known_states = FxHashSet::default();
     initial_states.retain(|&state| known_states.insert(state));
     // Only a set of states that is closed under the group has orbits to count.
@@ -122,6 +124,7 @@ pub fn lower_specification(
     };
     // Sets need a closed layout. Without them, an open one costs little, and it saves restarts.
     let obstacle = match find_unlearnable_feature(&system) {
+        _ if system.view.is_some() => Some(describe_view_obstacle(specification, &options.stop)),
         None if initial_states.len() > MAX_CLOSED_START_STATE_COUNT => Some(format!(
             "the specification has {} initial states, and the limit is {MAX_CLOSED_START_STATE_COUNT}",
             initial_states.len()
@@ -236,6 +239,18 @@ pub fn lower_specification(
     })
 }
 
+fn describe_view_obstacle(specification: &Specification, stop: &CancellationToken) -> String {
+    let option = if specification.has_level_variable() {
+        ""
+    } else {
+        "; sets can run with --view off"
+    };
+    match specification.freeze_hidden_variables(stop) {
+        Err((span, cause)) => format!("{}: {cause}{option}", specification.format_location(span)),
+        Ok(_) => format!("the configuration has a VIEW{option}"),
+    }
+}
+
 fn describe_asymmetry(cause: String) -> String {
     format!("{cause}; sets can run with --symmetry off")
 }
@@ -317,6 +332,9 @@ impl LoweredSpecification {
             &mut machine.get_codec().store,
             &fleetcheck_tla::Value::Tuple(state.into()),
         );
+        let state = self
+            .system
+            .freeze_state(&mut machine.get_codec().store, state);
         encode_tuple(machine, &self.system, state).ok()
     }
 

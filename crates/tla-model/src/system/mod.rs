@@ -14,7 +14,7 @@ use crate::compiler::Compiler;
 use crate::evaluator::Asymmetries;
 use crate::evaluator::{Evaluator, MistakeLog};
 use crate::temporal::{TemporalChecks, compile_temporal_checks};
-use crate::value::{Group, MAX_GROUP_ORDER, Value, import_value};
+use crate::value::{Group, MAX_GROUP_ORDER, Store, Value, import_value};
 use handlers::{split_guarded_handlers, split_handlers};
 use profile::SourceLabels;
 
@@ -40,6 +40,8 @@ pub struct System {
     pub constraints: Vec<Code>,
     pub action_constraints: Vec<Code>,
     pub view: Option<View>,
+    /// See [`Specification::frozen_variables`].
+    pub frozen_values: Vec<(usize, Value)>,
     /// They hold in a kept state unless they fail. Without action constraints, they are among `constraints`.
     pub view_checks: Vec<Code>,
     /// The search stores one state of each of its orbits.
@@ -59,6 +61,17 @@ pub struct SystemOptions {
     pub uses_symmetry: bool,
     /// The symmetry is [`System::counted_group`].
     pub counts_orbits: bool,
+}
+
+impl System {
+    /// Gives the frozen variables of the tuple `state` their values.
+    pub fn freeze_state(&self, store: &mut Store, state: Value) -> Value {
+        let start = store.stack.len();
+        store.push_items(state, 0..store.get_items(state).len());
+        (self.frozen_values.iter())
+            .for_each(|&(variable, value)| store.stack[start + variable] = value);
+        store.finish_sequence(start)
+    }
 }
 
 pub fn compile_system(
@@ -89,6 +102,9 @@ pub fn compile_system(
         rules: Vec::new(),
         handler_probes: Vec::new(),
         view_checks: Vec::new(),
+        frozen_values: (specification.frozen_variables.iter())
+            .map(|(variable, value)| (*variable, import_value(&mut compiler.store, value)))
+            .collect(),
         counted_group: Group::default(),
         is_symmetry_proved: false,
         invariants: compile_formulas(&mut compiler, &specification.invariants)?,

@@ -108,6 +108,9 @@ impl<'a> Inference<'a> {
             And | Or | If => self.infer_list(nodes, scope),
             _ => Vec::from_iter(nodes.iter().map(|it| self.infer_operand(it, scope))),
         };
+        if let (Print, [message, _]) | (Assert, [_, message]) = (builtin, &operands[..]) {
+            self.findings.printed_read = self.findings.printed_read.or(message.read);
+        }
         let boolean = Facts::combine(Type::create_boolean(), &[]);
         let mut facts = match builtin {
             // The variable may not be assigned yet.
@@ -127,9 +130,11 @@ impl<'a> Inference<'a> {
                 if self.assign_variable(&operands[0], &operands[1].value_type)
                     && !self.is_operand =>
             {
-                if operands[1].is_partial {
-                    self.findings.partial_assignments.insert(node.span);
-                }
+                *(self
+                    .findings
+                    .hidden_assignments
+                    .entry(node.span)
+                    .or_default()) |= operands[1].is_partial;
                 Facts {
                     is_partial: true,
                     ..boolean

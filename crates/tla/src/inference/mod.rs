@@ -10,7 +10,7 @@ mod facts;
 mod integers;
 mod types;
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::slice;
 use std::sync::Arc;
 
@@ -39,8 +39,10 @@ const EXACT_ITERATION_COUNT: usize = 6;
 pub struct Findings {
     /// A use of a hidden variable that may decide whether an evaluation fails.
     pub partial_read: Option<HiddenRead>,
-    /// The equations that assign a hidden variable a value whose evaluation may fail.
-    pub partial_assignments: HashSet<Span>,
+    /// By equation that assigns a hidden variable, whether the evaluation of its value may fail.
+    pub hidden_assignments: HashMap<Span, bool>,
+    /// A use of a hidden variable in the message of a `Print` or an `Assert`.
+    pub printed_read: Option<HiddenRead>,
     /// By the set of each `CHOOSE` and the operand of each `SetToSeq` or `ToString`, whether it may have a model
     /// value that the `SYMMETRY` permutes.
     pub ordered_operands: HashMap<*const Expr, bool>,

@@ -23,3 +23,8 @@ The texts were taken from TLC's output on small modules.
 ## Wrong guess
 
 That a false assumption and an empty initial predicate are found when the input is validated. They are found when the run compiles the model, so they first had exit code 255.
+
+## Comparison
+
+Of the 232 rows of the corpus that TLC finishes in 7 s, 226 have its exit code (any failure for an `error` row) and trace length or, if verified, its distinct states and depth. Three are refused features, and three lacked a module,
+because the community modules were not on the path. 26 of the verified rows have fewer generated states.

@@ -13,7 +13,7 @@ const CHECKSUMS: &str = include_str!("../modules/community/checksums.txt");
 /// How a definition in a file with the name of a community module relates to that module.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Recognition {
-    /// A published version has its tokens, or it is recognized by its name alone.
+    /// A published version has its tokens, or it is bundled, or it is recognized by its name alone.
     Published,
     /// TLC implements the operator in Java, and most other definitions of the file are published.
     Edited,
@@ -67,7 +67,8 @@ pub(crate) fn recognize_definitions(
                 (builtin.get_tokens(native.span).iter())
                     .any(|it| get_text(it, sources) == "_Unsupported")
             });
-        is_refused
+        file.is_builtin
+            || is_refused
             || checksums
                 .get(definition.name.text.as_str())
                 .is_some_and(|&expected| {

@@ -89,3 +89,61 @@ pub(crate) const COMMUNITY_OVERRIDES: &[BuiltinModule] = list_modules!["../modul
 /// Modules that only [`COMMUNITY_OVERRIDES`] import. They replace nothing in a file of the same name.
 pub(crate) const HELPER_MODULES: &[BuiltinModule] =
     list_modules!["../modules/community/"; "GraphSearch"];
+
+/// The community modules for a specification that has no file with their name. [`COMMUNITY_OVERRIDES`] apply to them.
+const BUNDLED_MODULES: &[BuiltinModule] = list_modules!["../modules/bundled/";
+    "BagsExt": "Bags Integers Folds BagAdd B x e 1 BagRemove BagRemoveAll MapThenFoldBag op base f choose
+        handle pow n Nat 0 MapThenFoldSet S FoldBag SumBag y ProductBag",
+    "Bitwise": "Integers And x y n m exp 2 0 1 Or xdm ydm Xor NotR Not a shiftR pos odd z",
+    "Combinatorics": "Naturals factorial n Nat 0 1 choose k",
+    "FiniteSetsExt": "Integers FiniteSets Folds Functions FoldSet op base set MapThenFoldSet x s SumSet 0
+        ProductSet y 1 ReduceSet acc MapThenSumSet FlattenSet S SymDiff A B Quantify P Cardinality
+        kSubset k Max Min Choices Sets ChoiceFunction Ts f T Range ChooseUnique",
+    "Folds": "MapThenFoldSet op base f choose S iter s x",
+    "Functions": "Integers Folds Restrict f S x RestrictDomain Test RestrictValues IsRestriction narrow wide
+        Range Pointwise g T e Inverse t s AntiFunction IsInjective a b Injection M Surjection
+        Bijection ExistsInjection ExistsSurjection ExistsBijection FoldFunctionOnSet op base fun
+        indices MapThenFoldSet i FoldFunction SumFunctionOnSet 0 SumFunction",
+    "Graphs": "Naturals Sequences FiniteSets SequencesExt Relation IsDirectedGraph G node edge
+        DirectedSubgraph H Transpose e 2 1 IsUndirectedGraph UndirectedSubgraph Path p Seq i Len
+        SimplePath j AreConnectedIn m n IsStronglyConnected ConnectionsIn C N u Cu IsTreeWithRoot r
+        f GraphUnion IsBipartiteWithPartitions U V HasCycle IsDag Successors AllSuccessors S
+        Predecessors AllPredecessors Ancestors EdgeRelation TransitiveClosure Descendants InDegree
+        Cardinality OutDegree Roots Leaves EmptyGraph",
+    "IOUtils": "TLC Integers Sequences SequencesExt IOSerialize val absoluteFilename compress IODeserialize
+        compressed Serialize value dest options r exitValue Int stdout STRING stderr Deserialize src
+        IOExec command IOEnvExec env IOExecTemplate commandTemplate parameters IOEnvExecTemplate
+        IOEnv atoi str i ToString zeroPadN n width s padLen Len zeros 1 FoldLeft acc z",
+    "Relation": "Naturals FiniteSets IsReflexive R S x IsReflexiveUnder op p 1 2 IsIrreflexive
+        IsIrreflexiveUnder IsSymmetric y IsSymmetricUnder IsAntiSymmetric IsAntiSymmetricUnder
+        IsAsymmetric IsAsymmetricUnder IsTransitive z IsTransitiveUnder IsStrictlyPartiallyOrdered
+        IsStrictlyPartiallyOrderedUnder IsPartiallyOrdered IsPartiallyOrderedUnder
+        IsStrictlyTotallyOrdered IsStrictlyTotallyOrderedUnder IsTotallyOrdered
+        IsTotallyOrderedUnder TransitiveClosure N Cardinality trcl n Nat 0
+        ReflexiveTransitiveClosure IsConnected rtrcl",
+    "SequencesExt": "Sequences Naturals FiniteSets FiniteSetsExt Folds Functions Bags TLC ToSet s i ToBag x Range
+        Cardinality SetToSeq S f 1 IsInjective SetToSeqs D j SetToSortSeq op SortSeq
+        SetToAllKPermutations TupleOf set n SeqOf m 0 BoundedSeq Contains e Len IsSorted Reverse
+        Remove SelectSeq t ReplaceAll old new SelectInSeq seq Test I Min SelectInSubSeq from to
+        SelectLastInSeq Max SelectLastInSubSeq InsertAt SubSeq ReplaceAt RemoveAt RemoveFirst v
+        RemoveFirstMatch Cons elt Snoc Append Front Last IsPrefix IsStrictPrefix IsSuffix
+        IsStrictSuffix Prefixes l CommonPrefixes P prefix LongestCommonPrefix longest other Suffixes
+        SeqMod a b FoldSeq base FoldFunction FoldLeft MapThenFoldSet y FoldRight FoldLeftDomain
+        FoldRightDomain FlattenSeq seqs flatten Zip Interleave u SubSeqs AllSubSeqs IndexFirstSubSeq
+        last ReplaceSubSeqAt r suffix ReplaceFirstSubSeq ReplaceAllSubSeqs z match comp p q R T g",
+    "UndirectedGraphs": "Naturals Sequences SequencesExt FiniteSets Folds Functions IsUndirectedGraph G node edge e a
+        b IsLoopFreeUndirectedGraph UndirectedSubgraph H Path p Seq i 1 Len SimplePath j
+        AreConnectedIn m n ConnectedComponents IsCC S T IsStronglyConnected s t",
+];
+
+/// As [`BUNDLED_MODULES`], for those whose operators are all refused.
+const BUNDLED_OVERRIDES: &[BuiltinModule] = list_modules!["../modules/community/";
+    "CBOR": "TLC ToCBOR value Assert FromCBOR bytes CBORSerialize absoluteFilename CBORDeserialize",
+    "CSV": "TLC Integers CSVWrite template val file CSVWriteRecord record delim headers CSVRead columns
+        delimiter CSVRecords n Nat",
+    "GraphViz": "DotDiGraph G VL EL",
+];
+
+pub(crate) fn find_bundled_module(name: &str) -> Option<&'static BuiltinModule> {
+    (BUNDLED_MODULES.iter().chain(BUNDLED_OVERRIDES)).find(|it| it.name == name)
+}

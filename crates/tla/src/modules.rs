@@ -8,6 +8,7 @@ use itertools::Itertools;
 use crate::community::{Recognition, recognize_definitions};
 use crate::library::{
     BuiltinModule, COMMUNITY_OVERRIDES, HELPER_MODULES, PREDEFINED_SYMBOLS, STANDARD_MODULES,
+    find_bundled_module,
 };
 use crate::parsed_module::{Import, ParsedModule};
 use crate::pluscal::insert_missing_translation;
@@ -180,13 +181,11 @@ impl ModuleSet {
                 return Err(create_error(message));
             }
         } else if let Some(builtin) = STANDARD_MODULES.iter().find(|it| it.name == name.text) {
-            for text in builtin.ranked_names.split_whitespace() {
-                specification.symbols.declare_symbol(text);
-            }
-            let parsed = parse_builtin(specification, builtin)?;
-            self.modules.insert(name.text.clone(), parsed);
+            self.add_builtin(specification, builtin)?;
         } else if let Some(parsed) = self.trailing_modules.remove(&name.text) {
             self.add_module(specification, parsed);
+        } else if let Some(builtin) = find_bundled_module(&name.text) {
+            self.add_builtin(specification, builtin)?;
         } else {
             return Err(create_error(format!(
                 "module `{0}` was not found; put {0}.tla beside the specification, \
@@ -194,6 +193,19 @@ impl ModuleSet {
                 name.text
             )));
         }
+        Ok(())
+    }
+
+    fn add_builtin(
+        &mut self,
+        specification: &mut Specification,
+        builtin: &BuiltinModule,
+    ) -> Result<()> {
+        for text in builtin.ranked_names.split_whitespace() {
+            specification.symbols.declare_symbol(text);
+        }
+        let parsed = parse_builtin(specification, builtin)?;
+        self.modules.insert(builtin.name.to_owned(), parsed);
         Ok(())
     }
 

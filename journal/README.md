@@ -25,6 +25,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Hidden errors](design/hidden-errors.md) | Inferred types decide whether a hidden assignment can fail, and a quantifier with a partial operator evaluates every permuted element |
 | [Mutation](design/mutation.md) | A mutant is an edit of the text, and one search in the interpreter compares all with the original |
 | [Conformance tests](design/conformance-tests.md) | An implementation takes, for each mutant, a step on which that differs from the model |
+| [Production logs](design/production-logs.md) | Logs are divided by space and clock, and a depth-first search orders the clocks |
 | [Simulation](design/simulation.md) | Random walks find the defects that lie beyond a breadth-first search |
 | [Locality](design/locality.md) | How the first engine chose its leaf; replaced by sets |
 

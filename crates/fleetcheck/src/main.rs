@@ -14,6 +14,7 @@ mod kept_files;
 mod model_files;
 mod mutation;
 mod output;
+mod production_logs;
 mod progress;
 mod runner;
 mod suite;

@@ -7,6 +7,10 @@ use crate::{Cause, Location, Outline, Value};
 /// Names a predicate of a state, or of a step. Its meaning is private to the interpreter.
 pub type ConditionId = usize;
 
+/// Returns the argument at an index as a log has it, which may spare the enumeration of a large set. An array is a
+/// sequence, an object a map, and every text a string.
+pub type LoggedArguments<'a> = &'a dyn Fn(usize) -> Option<Value>;
+
 /// A reference interpreter. Every method is a pure function of its arguments.
 pub trait Interpreter: Send + Sync {
     type State: Clone + Eq + Hash + Send + Sync;
@@ -49,6 +53,7 @@ pub trait Interpreter: Send + Sync {
         declaration: usize,
         selection: &[Option<usize>],
         is_selected: &dyn Fn(&[Value]) -> bool,
+        _get_logged_argument: LoggedArguments,
         _includes_nested: bool,
         state: Option<&Self::State>,
     ) -> Vec<Firing<Self::State>> {

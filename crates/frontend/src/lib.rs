@@ -35,6 +35,7 @@ pub use replay::{
 };
 pub use schedule::{Claim, Reference, Schedule, ScheduleError};
 pub use source::*;
+pub use validate::interleaving::{Streams, TimedLine};
 pub use validate::{
     Candidate, ValidationError, ValidationOptions, ValidationReport, ValidationStatus,
 };

@@ -6,9 +6,9 @@ use fleetcheck_model::CancellationToken;
 
 use crate::replay::{self, ReplayOptions, ReplayReport, SearchStep, Target};
 use crate::{
-    Comparison, Exchange, Fairness, Interpreter, Property, Schedule, StateFacts, Step, TestContext,
-    TestOutcome, TestStep, TraceStep, ValidationError, ValidationOptions, ValidationReport, Value,
-    Variant, conformance, difference, inspection, validate,
+    Comparison, Exchange, Fairness, Interpreter, Property, Schedule, StateFacts, Step, Streams,
+    TestContext, TestOutcome, TestStep, TraceStep, ValidationError, ValidationOptions,
+    ValidationReport, Value, Variant, conformance, difference, inspection, validate,
 };
 
 /// Implemented by every [`Interpreter`].
@@ -70,6 +70,14 @@ pub trait Oracle: Send + Sync {
         options: &ValidationOptions,
         stop: &CancellationToken,
     ) -> Result<ValidationReport, ValidationError>;
+
+    /// Returns a report for each of `behaviours`. A line may precede one of another stream that is at most `max_skew` earlier.
+    fn validate_behaviours(
+        &self,
+        behaviours: &[Streams],
+        max_skew: f64,
+        options: &ValidationOptions,
+    ) -> Result<Vec<ValidationReport>, ValidationError>;
 }
 
 impl<I: Interpreter> Oracle for I {
@@ -140,5 +148,14 @@ impl<I: Interpreter> Oracle for I {
         stop: &CancellationToken,
     ) -> Result<ValidationReport, ValidationError> {
         validate::validate_log(self, log, options, stop)
+    }
+
+    fn validate_behaviours(
+        &self,
+        behaviours: &[Streams],
+        max_skew: f64,
+        options: &ValidationOptions,
+    ) -> Result<Vec<ValidationReport>, ValidationError> {
+        validate::interleaving::validate_behaviours(self, behaviours, max_skew, options)
     }
 }

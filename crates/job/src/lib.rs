@@ -23,10 +23,10 @@ pub use fleetcheck_frontend::{
     Binding, Candidate, Change, Comparison, ComparisonLimit, Difference, Divergence,
     DivergenceKind, Doubt, DoubtName, ElementChanges, Environment, ExecutedStep, Explanation,
     GenerationOptions, Itf, JavaOperator, MutantRole, Mutation, MutationKind, MutationList,
-    Notation, PlannedStep, PropertyKind, ReplayReport, ReplayStatus, RuleGroup, Schedule, Selector,
-    SourceError, SourceFile, StepStatus, TestOutcome, TestStep, TraceStep, ValidationError,
-    ValidationOptions, ValidationReport, ValidationStatus, Value, Violation, list_states,
-    shrink_test,
+    Notation, Outline, PlannedStep, PropertyKind, ReplayReport, ReplayStatus, RuleGroup, Schedule,
+    Selector, SourceError, SourceFile, StepStatus, Streams, TestOutcome, TestStep, TimedLine,
+    TraceStep, ValidationError, ValidationOptions, ValidationReport, ValidationStatus, Value,
+    Violation, list_states, shrink_test,
 };
 pub use fleetcheck_model::CancellationToken;
 pub use fleetcheck_simulation::{DEFAULT_MAX_DEPTH, WalkOptions, WalkStrategy};
@@ -39,7 +39,7 @@ pub use records::envelope::decode_json;
 pub use records::error::*;
 pub use records::result::*;
 pub use records::spec::*;
-pub use replay::{ReplayLimits, replay_schedule, validate_log};
+pub use replay::{ReplayLimits, ValidatedModel, replay_schedule, validate_log};
 pub use resources::*;
 
 /// The version of the serialized forms of [`RunSpec`] and [`RunResult`].

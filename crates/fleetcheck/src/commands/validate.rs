@@ -1,24 +1,27 @@
 //! `fleetcheck validate`.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use fleetcheck_job::{
-    Candidate, DoubtName, MODEL_STACK_BYTES, ValidationOptions, ValidationReport, ValidationStatus,
-    validate_log,
+    Candidate, DoubtName, MODEL_STACK_BYTES, RunSpec, ValidatedModel, ValidationError,
+    ValidationOptions, ValidationReport, ValidationStatus, validate_log,
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
+use serde::Serialize;
 
 use crate::arguments::{AllowArguments, create_count_parser, parse_assignment};
 use crate::console::print_value;
-use crate::exit::{CommandError, ExitStatus};
+use crate::exit::{CommandError, ExitStatus, mark_invalid};
 use crate::model_files::ModelArguments;
 use crate::output::values::format_bindings;
+use crate::production_logs::{Behaviour, LogFiles, LogLayout};
 
 const TRIAL_STATE_LIMITS: [usize; 4] = [8, 64, 512, 8_192];
 
@@ -34,9 +37,9 @@ Example:
 pub struct ValidateArguments {
     #[command(flatten)]
     model: ModelArguments,
-    /// The log of the real system, or - for stdin
-    #[arg(value_name = "LOG.ndjson")]
-    log: PathBuf,
+    /// The logs of the real system, or - for stdin
+    #[arg(value_name = "LOG.ndjson", required = true)]
+    logs: Vec<PathBuf>,
     /// Override a constant (repeatable)
     #[arg(long = "const", value_name = "NAME=VALUE", value_parser = parse_assignment)]
     constants: Vec<(String, String)>,
@@ -49,6 +52,11 @@ pub struct ValidateArguments {
     /// The most states to keep after a line
     #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = create_count_parser(u32::MAX.into()))]
     max_states: usize,
+    /// The log may begin in any reachable state, or with a line that has all variables
+    #[arg(long)]
+    mid_run: bool,
+    #[command(flatten)]
+    layout: LogLayout,
     #[command(flatten)]
     allow: AllowArguments,
     /// Print one JSON object on stdout
@@ -64,35 +72,166 @@ pub fn run_validate(arguments: &ValidateArguments) -> Result<ExitStatus> {
     rayon::ThreadPoolBuilder::new()
         .stack_size(MODEL_STACK_BYTES)
         .build_global()?;
-    let log_name = arguments.log.display();
-    // Any behaviour suffices to accept a log, so a file is first read with few states.
-    let is_file = arguments.log != Path::new("-") && arguments.log.is_file();
-    let mut limits = TRIAL_STATE_LIMITS
-        .into_iter()
-        .filter(|&limit| is_file && limit < arguments.max_states);
-    let report = loop {
-        let max_states = limits.next().unwrap_or(arguments.max_states);
-        let options = ValidationOptions {
-            unlogged_rules: arguments.unlogged_rules.clone(),
-            max_unlogged_steps: arguments.max_unlogged_steps,
-            max_states,
-            allows_partial_objects: spec.options.allow.contains(&DoubtName::PartialObject),
-        };
-        let mut log = open_log(&arguments.log)
-            .with_context(|| CommandError::Invalid(format!("cannot read {log_name}")))?;
-        let report = validate_log(&spec, &mut log, &options)?
-            .with_context(|| CommandError::Invalid(log_name.to_string()))?;
-        if !report.has_exceeded_max_states || max_states == arguments.max_states {
-            break report;
+    let layout = &arguments.layout;
+    let outcome = match &arguments.logs[..] {
+        [path]
+            if layout.split_by.is_none()
+                && layout.time_key.is_none()
+                && layout.bindings.is_empty() =>
+        {
+            validate_stream(arguments, &spec, path)?
         }
+        _ => validate_files(arguments, &spec)?,
     };
-    print_value(&report, arguments.json, |report| {
-        format_report(report, &log_name.to_string(), &spec.file_name)
+    print_value(&outcome, arguments.json, |it| {
+        format_outcome(it, &spec.file_name)
     })?;
-    Ok(match report.outcome {
+    Ok(match outcome.report.outcome {
         ValidationStatus::Accepted => ExitStatus::Success,
         ValidationStatus::Rejected => ExitStatus::Violation,
         ValidationStatus::Undecided => ExitStatus::Incomplete,
+    })
+}
+
+/// Its JSON form is the output of `--json`.
+#[derive(Serialize)]
+struct Outcome {
+    #[serde(flatten)]
+    report: ValidationReport,
+    /// The log that has the line of `report`.
+    file: String,
+    /// The value of the key of `--split-by` in that line.
+    behaviour: Option<String>,
+    behaviour_count: usize,
+    failed_behaviour_count: usize,
+    /// What the identifiers of that behaviour were renamed to.
+    renamings: BTreeMap<String, String>,
+}
+
+/// Any behaviour suffices to accept a log, so `validate` is first called with few states, if it `can_repeat`.
+fn validate_with_trials<T>(
+    arguments: &ValidateArguments,
+    spec: &RunSpec,
+    can_repeat: bool,
+    mut validate: impl FnMut(&ValidationOptions) -> Result<(T, bool)>,
+) -> Result<T> {
+    let mut limits = TRIAL_STATE_LIMITS
+        .into_iter()
+        .filter(|&limit| can_repeat && limit < arguments.max_states);
+    loop {
+        let options = ValidationOptions {
+            unlogged_rules: arguments.unlogged_rules.clone(),
+            max_unlogged_steps: arguments.max_unlogged_steps,
+            max_states: limits.next().unwrap_or(arguments.max_states),
+            allows_partial_objects: spec.options.allow.contains(&DoubtName::PartialObject),
+            starts_mid_run: arguments.mid_run,
+        };
+        let (result, needs_more_states) = validate(&options)?;
+        if !needs_more_states || options.max_states == arguments.max_states {
+            return Ok(result);
+        }
+    }
+}
+
+fn create_read_error(path: &Path) -> CommandError {
+    CommandError::Invalid(format!("cannot read {}", path.display()))
+}
+
+/// Validates one behaviour while it is read.
+fn validate_stream(arguments: &ValidateArguments, spec: &RunSpec, path: &Path) -> Result<Outcome> {
+    let (file, is_file) = (
+        path.display().to_string(),
+        path != Path::new("-") && path.is_file(),
+    );
+    let report = validate_with_trials(arguments, spec, is_file, |options| {
+        let mut log = open_log(path).with_context(|| create_read_error(path))?;
+        let report = validate_log(spec, &mut log, options)?
+            .with_context(|| CommandError::Invalid(file.clone()))?;
+        let needs_more_states = report.has_exceeded_max_states;
+        Ok((report, needs_more_states))
+    })?;
+    let failed_behaviour_count = report.line.iter().len();
+    Ok(Outcome {
+        report,
+        file,
+        behaviour: None,
+        behaviour_count: 1,
+        failed_behaviour_count,
+        renamings: BTreeMap::new(),
+    })
+}
+
+/// Reads all logs, and validates their behaviours in parallel. The outcome is that of the first rejected one, or else
+/// of the first undecided one.
+fn validate_files(arguments: &ValidateArguments, spec: &RunSpec) -> Result<Outcome> {
+    let layout = &arguments.layout;
+    ensure!(
+        arguments.logs.len() == 1 || layout.time_key.is_some(),
+        CommandError::Invalid("several logs need --time-key, which orders their lines".to_owned())
+    );
+    let read_file = |path: &PathBuf| {
+        let mut text = Vec::new();
+        (open_log(path).and_then(|mut it| it.read_to_end(&mut text)))
+            .with_context(|| create_read_error(path))?;
+        anyhow::Ok((path.display().to_string(), text))
+    };
+    let logs = LogFiles {
+        files: arguments.logs.iter().map(read_file).try_collect()?,
+    };
+    let model = ValidatedModel::load(spec)?;
+    let behaviours = logs
+        .split_behaviours(layout, model.get_outline())
+        .map_err(mark_invalid)?;
+    let streams = behaviours
+        .values()
+        .map(Behaviour::list_streams)
+        .collect_vec();
+    let locate_error = |error| match error {
+        ValidationError::Line(number, message) => {
+            let (file, number) = logs.locate_line(number);
+            CommandError::Invalid(format!(
+                "{file}: {}",
+                ValidationError::Line(number, message)
+            ))
+        }
+        error => CommandError::Invalid(error.to_string()),
+    };
+    let mut reports = validate_with_trials(arguments, spec, true, |options| {
+        let reports = model
+            .validate_behaviours(&streams, layout.max_skew, options)
+            .map_err(locate_error)?;
+        let needs_more_states = reports.iter().any(|it| it.has_exceeded_max_states);
+        Ok((reports, needs_more_states))
+    })?;
+    let behaviour_count = reports
+        .iter()
+        .filter(|it| it.explained_line_count > 0 || it.line.is_some())
+        .count();
+    ensure!(behaviour_count > 0, locate_error(ValidationError::NoEvent));
+    let failed_behaviour_count = reports.iter().filter(|it| it.line.is_some()).count();
+    let find_report = |status| reports.iter().position(|it| it.outcome == status);
+    let index =
+        find_report(ValidationStatus::Rejected).or(find_report(ValidationStatus::Undecided));
+    let mut report = reports.remove(index.unwrap_or(0));
+    reports.iter().for_each(|it| report.add_counts(it));
+    report.ignored_keys.retain(|key| {
+        ![&layout.split_by, &layout.time_key, &layout.clock_key].contains(&&Some(key.clone()))
+    });
+    let (file, line) = logs.locate_line(report.line.unwrap_or(0));
+    report.line = report.line.and(Some(line));
+    let failed = index.and_then(|it| behaviours.get_index(it));
+    Ok(Outcome {
+        report,
+        file: file.to_owned(),
+        behaviour: failed
+            .filter(|_| layout.split_by.is_some())
+            .map(|(name, _)| name.trim_matches('"').to_owned()),
+        behaviour_count,
+        failed_behaviour_count,
+        renamings: failed
+            .into_iter()
+            .flat_map(|(_, it)| it.renamings.clone())
+            .collect(),
     })
 }
 
@@ -107,7 +246,8 @@ fn open_log(path: &Path) -> std::io::Result<impl Read> {
     .build(input))
 }
 
-fn format_report(report: &ValidationReport, log_name: &str, model_file: &str) -> String {
+fn format_outcome(outcome: &Outcome, model_file: &str) -> String {
+    let (report, log_name) = (&outcome.report, &outcome.file);
     let mut lines = vec![match (report.line, &report.exhausted_bound) {
         (None, _) => match report.explained_line_count {
             1 => "Accepted: a behaviour of the model explains 1 line".to_owned(),
@@ -128,6 +268,34 @@ fn format_report(report: &ValidationReport, log_name: &str, model_file: &str) ->
     );
     if report.line.is_some() && report.candidates.is_empty() {
         lines.push("  No instance of the rule has these parameter values.".to_owned());
+    }
+    match (&outcome.behaviour, outcome.behaviour_count) {
+        (Some(name), count) => lines.push(format!(
+            "The line is in the behaviour {name:?}; {} of {count} are not explained.",
+            outcome.failed_behaviour_count
+        )),
+        (None, count @ 2..) => lines.push(format!("Behaviours: {}", HumanCount(count as u64))),
+        _ => {}
+    }
+    let renamings = outcome.renamings.iter().filter(|(_, value)| {
+        report
+            .candidates
+            .iter()
+            .flat_map(|it| &it.parameters)
+            .any(|it| it.value.contains(value.as_str()))
+    });
+    lines
+        .extend(renamings.map(|(identifier, value)| format!("{value} stands for {identifier:?}.")));
+    let (logged, others): (Vec<_>, Vec<_>) = report
+        .rule_counts
+        .sum_by_name()
+        .into_iter()
+        .partition(|(_, count)| *count > 0);
+    if report.line.is_none() && !logged.is_empty() && !others.is_empty() {
+        lines.push(format!(
+            "No line names {:?}",
+            others.iter().map(|(name, _)| name).format(", ")
+        ));
     }
     if report.ignored_line_count > 0 {
         let count = HumanCount(report.ignored_line_count);

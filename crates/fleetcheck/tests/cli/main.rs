@@ -39,6 +39,7 @@ mod outbox;
 mod output_files;
 mod phase_faults;
 mod pluscal;
+mod production_logs;
 mod random_reductions;
 mod random_spaces;
 mod reduction_doubts;

@@ -36,11 +36,7 @@ impl<'a, 'text> EventBatch<'a, 'text> {
             .skip(index * CHUNK_LINES)
             .take(CHUNK_LINES);
         let lines = self.lines[index].get_or_init(|| texts.map(|text| parse_line(text)).collect());
-        let resolve_line = |line: &'a ParsedLine<'text>| match line {
-            ParsedLine::Object(line) => self.names.resolve_line(line),
-            ParsedLine::Malformed(message) => Err(message.clone()),
-            ParsedLine::Blank | ParsedLine::Truncated => Ok(None),
-        };
+        let resolve_line = |line| self.names.resolve_parsed_line(line);
         (
             lines,
             self.events[index].get_or_init(|| lines.iter().map(resolve_line).collect()),

@@ -4,6 +4,7 @@ use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
 use super::keys::Line;
+use super::lines::ParsedLine;
 use super::pattern::{Expectation, MatchOptions, split_name};
 use super::tape::{Kind, Pattern, Tape};
 use crate::catalog::{Catalog, Catalogs};
@@ -133,11 +134,19 @@ impl<'m> Names<'m> {
         Ok(())
     }
 
-    /// Returns `None` for a line that says nothing about the model.
-    pub(super) fn resolve_line<'a>(
+    pub(super) fn resolve_parsed_line<'a>(
         &'a self,
-        line: &'a Line<'a>,
+        line: &'a ParsedLine<'a>,
     ) -> Result<Option<Event<'a>>, String> {
+        match line {
+            ParsedLine::Object(line) => self.resolve_line(line),
+            ParsedLine::Malformed(message) => Err(message.clone()),
+            ParsedLine::Blank | ParsedLine::Truncated => Ok(None),
+        }
+    }
+
+    /// Returns `None` for a line that says nothing about the model.
+    fn resolve_line<'a>(&'a self, line: &'a Line<'a>) -> Result<Option<Event<'a>>, String> {
         self.check_similar_keys(line)?;
         let (parameters, state) = (
             get_entries("parameters", &line.parameters)?,
@@ -297,12 +306,35 @@ impl<'a> Event<'a> {
                 action.declaration,
                 &action.selection,
                 &has_arguments,
+                &|index| {
+                    (action.parameters.iter())
+                        .find_map(|&(position, it)| (position == index).then(|| it.convert_value()))
+                },
                 self.has_rule_name,
                 source,
             ) {
                 visit(action.declaration, firing);
             }
         }
+    }
+
+    /// Returns the index for [`Outline::get_action`] of the rule that the line names.
+    pub fn find_named_rule(&self) -> Option<usize> {
+        let action = self
+            .actions
+            .iter()
+            .find(|it| self.has_rule_name && !it.is_start);
+        Some(action?.declaration)
+    }
+
+    /// Whether the event gives all of `variable_count` variables without a path.
+    pub fn is_snapshot(&self, variable_count: usize) -> bool {
+        let variables = self
+            .fields
+            .iter()
+            .filter(|it| it.path.is_empty())
+            .map(|it| it.variable);
+        variables.unique().count() == variable_count
     }
 
     pub fn has_start_state(&self) -> bool {
@@ -392,6 +424,7 @@ impl<'a> Event<'a> {
                 action.declaration,
                 &action.selection,
                 &|arguments| find_position(arguments).is_some(),
+                &|_| None,
                 self.has_rule_name,
                 Some(source),
             );

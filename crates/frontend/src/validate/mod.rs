@@ -3,6 +3,7 @@
 mod batch;
 mod diagnosis;
 mod event;
+pub(crate) mod interleaving;
 mod keys;
 mod lines;
 mod matching;
@@ -12,14 +13,14 @@ mod prediction;
 mod segments;
 mod tape;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 
 use fleetcheck_model::CancellationToken;
 use rayon::prelude::*;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
-use crate::{Binding, Interpreter};
+use crate::{Binding, Interpreter, Outline};
 use batch::{EventBatch, create_chunks};
 pub(crate) use event::{Event, Names};
 use lines::{LineReader, ParsedLine};
@@ -43,6 +44,8 @@ pub struct ValidationOptions {
     pub max_states: usize,
     /// Every object may omit keys, as if it were marked partial.
     pub allows_partial_objects: bool,
+    /// The first line may follow any reachable state, or be a snapshot of all variables.
+    pub starts_mid_run: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -76,6 +79,126 @@ pub struct ValidationReport {
     pub is_truncated: bool,
     /// The most states that were possible at once.
     pub max_state_count: usize,
+    pub rule_counts: RuleCounts,
+}
+
+/// The number of lines that name each action, in the order of [`Outline::get_action`].
+#[derive(Clone, Debug)]
+pub struct RuleCounts {
+    counts: Vec<(String, u64)>,
+    /// The later actions only enclose others.
+    rule_count: usize,
+}
+
+impl RuleCounts {
+    /// Returns the count of each name, except for the enclosing actions without a line.
+    pub fn sum_by_name(&self) -> BTreeMap<&str, u64> {
+        let mut sums = BTreeMap::new();
+        for (index, (name, count)) in self.counts.iter().enumerate() {
+            if index < self.rule_count || *count > 0 {
+                *sums.entry(name.as_str()).or_default() += count;
+            }
+        }
+        sums
+    }
+}
+
+impl Serialize for RuleCounts {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.sum_by_name().serialize(serializer)
+    }
+}
+
+impl ValidationReport {
+    fn new(outline: &Outline) -> Self {
+        let actions = outline.rules.iter().chain(&outline.enclosing_actions);
+        Self {
+            outcome: ValidationStatus::Accepted,
+            line: None,
+            candidates: Vec::new(),
+            exhausted_bound: None,
+            has_exceeded_max_states: false,
+            explained_line_count: 0,
+            ignored_line_count: 0,
+            ignored_keys: BTreeSet::new(),
+            is_truncated: false,
+            max_state_count: 0,
+            rule_counts: RuleCounts {
+                counts: actions.map(|it| (it.name.clone(), 0)).collect(),
+                rule_count: outline.rules.len(),
+            },
+        }
+    }
+
+    fn add_ignored_key(&mut self, key: &str) {
+        if self.ignored_keys.len() < MAX_IGNORED_KEY_COUNT && !self.ignored_keys.contains(key) {
+            self.ignored_keys.insert(key.to_owned());
+        }
+    }
+
+    fn add_line(
+        &mut self,
+        line: &ParsedLine,
+        event: &Result<Option<Event>, String>,
+        number: u64,
+    ) -> Result<(), ValidationError> {
+        if let ParsedLine::Object(line) = line {
+            line.ignored_keys
+                .iter()
+                .for_each(|key| self.add_ignored_key(key));
+        }
+        match (line, event) {
+            (_, Err(message)) => return Err(ValidationError::Line(number, message.clone())),
+            (_, Ok(Some(event))) => {
+                self.explained_line_count += 1;
+                event
+                    .find_named_rule()
+                    .into_iter()
+                    .for_each(|it| self.rule_counts.counts[it].1 += 1);
+            }
+            (ParsedLine::Object(_), _) => self.ignored_line_count += 1,
+            _ => self.is_truncated |= matches!(line, ParsedLine::Truncated),
+        }
+        Ok(())
+    }
+
+    /// Records that no state of `monitor` explains the line `number`.
+    fn record_failure(
+        &mut self,
+        monitor: Monitor<impl Interpreter>,
+        number: u64,
+        candidates: Vec<Candidate>,
+    ) -> Result<(), ValidationError> {
+        if let Some(message) = monitor.event_error {
+            return Err(ValidationError::Line(number, message));
+        }
+        self.has_exceeded_max_states = monitor.losses.has_exceeded_max_states;
+        self.exhausted_bound = monitor.losses.exhausted_bound;
+        self.outcome = match self.exhausted_bound {
+            Some(_) => ValidationStatus::Undecided,
+            None => ValidationStatus::Rejected,
+        };
+        (self.line, self.candidates) = (Some(number), candidates);
+        Ok(())
+    }
+
+    /// Adds the counts of the report of another behaviour.
+    pub fn add_counts(&mut self, other: &Self) {
+        self.explained_line_count += other.explained_line_count;
+        self.ignored_line_count += other.ignored_line_count;
+        other
+            .ignored_keys
+            .iter()
+            .for_each(|key| self.add_ignored_key(key));
+        self.is_truncated |= other.is_truncated;
+        self.max_state_count = self.max_state_count.max(other.max_state_count);
+        (self
+            .rule_counts
+            .counts
+            .iter_mut()
+            .zip(&other.rule_counts.counts))
+        .for_each(|(it, (_, count))| it.1 += count);
+    }
 }
 
 /// A rule instance that fits the rule and the parameters of a line, and why it cannot explain it.
@@ -111,18 +234,7 @@ pub(crate) fn validate_log(
 ) -> Result<ValidationReport, ValidationError> {
     let names = Names::new(interpreter, options.allows_partial_objects, "the log");
     let mut monitor = Monitor::new(interpreter, options, list_unlogged_rules(&names, options)?);
-    let mut report = ValidationReport {
-        outcome: ValidationStatus::Accepted,
-        line: None,
-        candidates: Vec::new(),
-        exhausted_bound: None,
-        has_exceeded_max_states: false,
-        explained_line_count: 0,
-        ignored_line_count: 0,
-        ignored_keys: BTreeSet::new(),
-        is_truncated: false,
-        max_state_count: 0,
-    };
+    let mut report = ValidationReport::new(interpreter.get_outline());
     let mut predictor = Predictor::new(interpreter.get_outline().notation);
     let mut reader = LineReader::new(log);
     while let Some((first_number, texts)) = reader.read_batch()? {
@@ -141,32 +253,10 @@ pub(crate) fn validate_log(
             .zip(first_number..)
             .take(end)
         {
-            if let ParsedLine::Object(line) = line {
-                let keys = &mut report.ignored_keys;
-                for key in &line.ignored_keys {
-                    if keys.len() < MAX_IGNORED_KEY_COUNT && !keys.contains(&**key) {
-                        keys.insert(key.to_string());
-                    }
-                }
-            }
-            match (line, event) {
-                (_, Err(message)) => return Err(ValidationError::Line(number, message.clone())),
-                (_, Ok(Some(_))) => report.explained_line_count += 1,
-                (ParsedLine::Object(_), _) => report.ignored_line_count += 1,
-                _ => report.is_truncated |= matches!(line, ParsedLine::Truncated),
-            }
+            report.add_line(line, event, number)?;
         }
         if let Some((index, candidates)) = failure {
-            if let Some(message) = monitor.event_error {
-                return Err(ValidationError::Line(first_number + index as u64, message));
-            }
-            report.has_exceeded_max_states = monitor.losses.has_exceeded_max_states;
-            report.exhausted_bound = monitor.losses.exhausted_bound;
-            report.outcome = match report.exhausted_bound {
-                Some(_) => ValidationStatus::Undecided,
-                None => ValidationStatus::Rejected,
-            };
-            (report.line, report.candidates) = (Some(first_number + index as u64), candidates);
+            report.record_failure(monitor, first_number + index as u64, candidates)?;
             return Ok(report);
         }
         batch.events.into_par_iter().for_each(drop);

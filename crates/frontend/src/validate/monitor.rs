@@ -13,6 +13,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::diagnosis::list_candidates;
 use super::event::Event;
+use super::prediction::Predictor;
 use super::{CHUNK_LINES, Candidate, ValidationOptions};
 use crate::{Effect, Firing, Interpreter};
 
@@ -29,6 +30,21 @@ pub(super) struct Monitor<'a, I: Interpreter> {
     pub max_state_count: usize,
     /// Why the event that no state explains cannot be judged, if it cannot.
     pub event_error: Option<String>,
+    /// Present until the first line of a log that starts in mid-run, whose snapshot it reads.
+    start_predictor: Option<Arc<Predictor>>,
+}
+
+impl<I: Interpreter> Clone for Monitor<'_, I> {
+    fn clone(&self) -> Self {
+        Self {
+            unlogged_rules: self.unlogged_rules.clone(),
+            states: self.states.clone(),
+            losses: self.losses.clone(),
+            event_error: self.event_error.clone(),
+            start_predictor: self.start_predictor.clone(),
+            ..*self
+        }
+    }
 }
 
 /// What has kept a possible state from being tracked.
@@ -53,7 +69,56 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
                 }
             }
         }
+        if options.starts_mid_run {
+            let predictor = Predictor::learn_from_walks(interpreter, monitor.states.keys());
+            monitor.start_predictor = Some(predictor.into());
+        }
         monitor
+    }
+
+    pub fn iter_states(&self) -> impl ExactSizeIterator<Item = &I::State> {
+        self.states.keys()
+    }
+
+    pub fn retain_states(&mut self, mut is_kept: impl FnMut(&I::State) -> bool) {
+        self.states.retain(|state, _| is_kept(state));
+    }
+
+    /// Advances by `event`, and returns the states before it.
+    pub fn apply_event(&mut self, event: &Event) -> Vec<I::State> {
+        let interpreter = self.interpreter;
+        let sources = self.advance(event, |state| {
+            event.find_difference(interpreter, state).is_none()
+        });
+        sources.into_keys().collect()
+    }
+
+    /// Replaces the start states by those in which a log may begin with `event`. Returns `true` if that is a snapshot,
+    /// whose own state is then the only one.
+    fn begin_mid_run(&mut self, event: &Event, predictor: &Predictor) -> bool {
+        let (interpreter, outline) = (self.interpreter, self.interpreter.get_outline());
+        let values = event
+            .is_snapshot(outline.variables.len())
+            .then(|| predictor.predict_state(event));
+        let snapshot = values
+            .flatten()
+            .and_then(|it| interpreter.create_state(&it));
+        if let Some(state) = snapshot.filter(|it| event.find_difference(interpreter, it).is_none())
+        {
+            self.states = Costs::from_iter([(state, 0)]);
+            return true;
+        }
+        let options = ValidationOptions {
+            unlogged_rules: Vec::new(),
+            max_unlogged_steps: None,
+            ..self.options.clone()
+        };
+        let mut search =
+            Monitor::create_empty(interpreter, &options, (0..outline.rules.len()).collect());
+        (search.states, search.losses) = (std::mem::take(&mut self.states), self.losses.clone());
+        search.add_unlogged_steps();
+        (self.states, self.losses) = (search.states, search.losses);
+        false
     }
 
     fn create_empty(
@@ -69,12 +134,15 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
             losses: Losses::default(),
             max_state_count: 0,
             event_error: None,
+            start_predictor: None,
         }
     }
 
     /// Returns the state, if exactly one is possible and every step is logged.
     pub fn get_only_state(&self) -> Option<&I::State> {
-        let is_exact = self.unlogged_rules.is_empty() && self.losses.exhausted_bound.is_none();
+        let is_exact = self.start_predictor.is_none()
+            && self.unlogged_rules.is_empty()
+            && self.losses.exhausted_bound.is_none();
         self.states.keys().exactly_one().ok().filter(|_| is_exact)
     }
 
@@ -107,22 +175,20 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
     ) -> Result<(), (usize, Vec<Candidate>)> {
         let interpreter = self.interpreter;
         if self.unlogged_rules.is_empty() {
-            let snapshot = (self.states.clone(), self.losses.clone());
+            let snapshot = self.clone();
             if self.apply_optimistically(events.clone().map(|(_, event)| event)) {
                 return Ok(());
             }
-            (self.states, self.losses) = snapshot;
+            *self = snapshot;
         }
         for (index, event) in events {
-            let sources = self.advance(event, |state| {
-                event.find_difference(interpreter, state).is_none()
-            });
+            let sources = self.apply_event(event);
             if self.states.is_empty() {
                 self.event_error = (event.find_unknown_component(interpreter)).or_else(|| {
-                    (sources.keys())
+                    (sources.iter())
                         .find_map(|it| event.find_incomparable_parameter(interpreter, it))
                 });
-                return Err((index, list_candidates(interpreter, event, sources.keys())));
+                return Err((index, list_candidates(interpreter, event, sources.iter())));
             }
         }
         Ok(())
@@ -178,6 +244,11 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
         accepts_only_successor: impl FnOnce(&I::State) -> bool,
     ) -> Costs<I::State> {
         let interpreter = self.interpreter;
+        if let Some(predictor) = self.start_predictor.take().filter(|_| !event.is_start)
+            && self.begin_mid_run(event, &predictor)
+        {
+            return Costs::default();
+        }
         if event.is_start {
             self.losses = Losses::default();
             self.states.clear();
@@ -267,8 +338,14 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
         let includes_nested = !self.options.unlogged_rules.is_empty();
         (self.unlogged_rules.iter())
             .flat_map(|&rule| {
-                self.interpreter
-                    .fire_instances(rule, &[], &|_| true, includes_nested, state)
+                self.interpreter.fire_instances(
+                    rule,
+                    &[],
+                    &|_| true,
+                    &|_| None,
+                    includes_nested,
+                    state,
+                )
             })
             .filter_map(|firing| self.losses.take_successor(firing))
             .collect()
@@ -294,7 +371,14 @@ fn check_steps<I: Interpreter>(interpreter: &I, steps: &[(&Event, I::State)]) ->
 }
 
 impl Losses {
-    fn note_excess(&mut self, max_states: usize) {
+    pub fn add_losses(&mut self, other: &Self) {
+        self.has_exceeded_max_states |= other.has_exceeded_max_states;
+        if self.exhausted_bound.is_none() {
+            self.exhausted_bound.clone_from(&other.exhausted_bound);
+        }
+    }
+
+    pub fn note_excess(&mut self, max_states: usize) {
         self.has_exceeded_max_states = true;
         (self.exhausted_bound).get_or_insert_with(|| format!("--max-states {max_states}"));
     }

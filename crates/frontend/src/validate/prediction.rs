@@ -5,12 +5,16 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use rand::prelude::*;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::event::Event;
 use super::pattern::{find_component, split_component};
 use super::tape::{Kind, Pattern};
-use crate::{Notation, Value};
+use crate::{Interpreter, Notation, Value};
+
+const WALK_COUNT: usize = 8;
+const WALK_LENGTH: usize = 64;
 
 /// A hash of a variable and of the record fields on a path within it. All elements of a collection
 /// have one position.
@@ -43,6 +47,33 @@ impl Predictor {
             set_positions: FxHashSet::default(),
             symbols: FxHashSet::default(),
         }
+    }
+
+    /// Learns from random walks that begin in the first of `start_states`.
+    pub fn learn_from_walks<'s, I: Interpreter<State: 's>>(
+        interpreter: &I,
+        mut start_states: impl Iterator<Item = &'s I::State>,
+    ) -> Self {
+        let (outline, random) = (interpreter.get_outline(), &mut StdRng::seed_from_u64(0));
+        let (mut predictor, start) = (Self::new(outline.notation), start_states.next());
+        for _ in 0..WALK_COUNT {
+            let take_step = |state: &I::State| {
+                let mut rules = Vec::from_iter(0..outline.rules.len());
+                rules.shuffle(random);
+                rules.into_iter().find_map(|rule| {
+                    let firings = interpreter.fire_declaration(rule, &[], Some(state));
+                    firings
+                        .iter()
+                        .filter_map(|it| it.get_successor())
+                        .choose(random)
+                        .cloned()
+                })
+            };
+            for state in std::iter::successors(start.cloned(), take_step).take(WALK_LENGTH) {
+                predictor.learn_state(interpreter.describe_state(&state));
+            }
+        }
+        predictor
     }
 
     pub fn learn_state(&mut self, variables: Vec<Value>) {

@@ -8,6 +8,8 @@ use itertools::Itertools;
 use serde::Deserialize;
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Unexpected, Visitor};
 
+use crate::Value;
+
 /// The key and the value of the entry that marks an object as partial.
 const PARTIAL_MARKER: &str = "...";
 
@@ -52,6 +54,26 @@ impl<'a> Pattern<'a> {
 
     pub fn get_kind(self) -> &'a Kind<'a> {
         &self.0[0].kind
+    }
+
+    /// See [`LoggedArguments`](crate::LoggedArguments).
+    pub fn convert_value(self) -> Value {
+        let convert_entry = |child: Self| {
+            let key = child.get_key();
+            (
+                key.parse()
+                    .map_or(Value::String(key.into()), Value::Integer),
+                child.convert_value(),
+            )
+        };
+        match self.get_kind() {
+            Kind::Null => Value::Undefined,
+            Kind::Boolean(value) => Value::Boolean(*value),
+            Kind::Integer(value) => Value::Integer(*value),
+            Kind::Text(text) => Value::String((**text).into()),
+            Kind::Array => Value::Sequence(self.list_children().map(Self::convert_value).collect()),
+            Kind::Object { .. } => Value::Map(self.list_children().map(convert_entry).collect()),
+        }
     }
 
     pub fn list_children(self) -> impl Iterator<Item = Self> + Clone {

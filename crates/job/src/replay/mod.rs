@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use fleetcheck_engine::{MemoryLease, MemoryPool};
 use fleetcheck_frontend::{
-    Claim, DoubtName, ReplayOptions, ReplayReport, ReplayStatus, Schedule, SourceModel,
-    ValidationError, ValidationOptions, ValidationReport,
+    Claim, DoubtName, Outline, ReplayOptions, ReplayReport, ReplayStatus, Schedule, SourceModel,
+    Streams, ValidationError, ValidationOptions, ValidationReport,
 };
 use fleetcheck_model::CancellationToken;
 
@@ -134,6 +134,31 @@ pub fn validate_log(
     let stop = CancellationToken::default();
     let model = load_valid_model(spec, &stop)?;
     Ok(model.get_oracle().validate_log(log, options, &stop))
+}
+
+/// A model for the validation of logs that the caller has divided into behaviours.
+pub struct ValidatedModel(LoadedModel);
+
+impl ValidatedModel {
+    pub fn load(spec: &RunSpec) -> Result<Self, JobError> {
+        load_valid_model(spec, &CancellationToken::default()).map(Self)
+    }
+
+    pub fn get_outline(&self) -> &Outline {
+        self.0.get_outline()
+    }
+
+    /// See [`fleetcheck_frontend::Oracle::validate_behaviours`].
+    pub fn validate_behaviours(
+        &self,
+        behaviours: &[Streams],
+        max_skew: f64,
+        options: &ValidationOptions,
+    ) -> Result<Vec<ValidationReport>, ValidationError> {
+        self.0
+            .get_oracle()
+            .validate_behaviours(behaviours, max_skew, options)
+    }
 }
 
 /// Loads the model of `spec`, and refuses one that a check refuses.

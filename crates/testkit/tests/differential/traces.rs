@@ -35,6 +35,7 @@ fn validate_steps(text: &str, steps: &[TraceStep]) -> (ValidationStatus, Option<
         format!("{}\n", json!({"rule": step.rule, "state": state}))
     });
     let options = ValidationOptions {
+        starts_mid_run: false,
         allows_partial_objects: false,
         unlogged_rules: Vec::new(),
         max_unlogged_steps: None,

@@ -2,6 +2,7 @@
 
 mod causes;
 mod graph;
+mod logged_values;
 mod mutations;
 mod normalization;
 mod oracle;

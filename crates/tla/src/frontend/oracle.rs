@@ -1,5 +1,6 @@
 //! The reference interpreter behind the language-neutral interface.
 
+use fleetcheck_frontend::LoggedArguments;
 use fleetcheck_frontend::{
     self as neutral, Cause, ConditionId, Conjunct, Effect, EvaluationError, Firing, Form, Formula,
     Outline, Property,
@@ -10,6 +11,7 @@ use itertools::Itertools;
 use rustc_hash::FxBuildHasher;
 
 use super::causes::{describe_condition, describe_false_part};
+use super::logged_values::list_readings;
 use super::outline::get_location;
 use super::{CheckedSpecification, export_value, import_value};
 use crate::{
@@ -171,6 +173,7 @@ impl<'a> TlaOracle<'a> {
         &self,
         declaration: usize,
         is_selected: &dyn Fn(&[Value]) -> bool,
+        get_logged_argument: LoggedArguments,
         includes_nested: bool,
         state: Option<&[Value]>,
     ) -> Vec<(Vec<Value>, Result<Vec<State>>)> {
@@ -179,6 +182,10 @@ impl<'a> TlaOracle<'a> {
                 &behavior.next,
                 self.checked.actions[declaration],
                 is_selected,
+                &|index| {
+                    get_logged_argument(index)
+                        .map_or(Vec::new(), |it| list_readings(&it, self.checked))
+                },
                 includes_nested,
                 state,
             );
@@ -211,8 +218,8 @@ impl<'a> TlaOracle<'a> {
             }));
         };
         let declaration_count = state.map_or(1, |_| self.checked.outline.rules.len());
-        let outcomes =
-            (0..declaration_count).flat_map(|it| self.list_outcomes(it, &|_| true, false, state));
+        let outcomes = (0..declaration_count)
+            .flat_map(|it| self.list_outcomes(it, &|_| true, &|_| None, false, state));
         let (successors, failures): (Vec<_>, Vec<_>) =
             outcomes.map(|(_, it)| it).partition_result();
         for successor in successors.iter().flatten().map(Vec::as_slice).chain(state) {
@@ -266,7 +273,7 @@ impl neutral::Interpreter for TlaOracle<'_> {
         selection: &[Option<usize>],
         state: Option<&State>,
     ) -> Vec<Firing<State>> {
-        self.fire_instances(declaration, selection, &|_| true, false, state)
+        self.fire_instances(declaration, selection, &|_| true, &|_| None, false, state)
     }
 
     fn fire_instances(
@@ -274,6 +281,7 @@ impl neutral::Interpreter for TlaOracle<'_> {
         declaration: usize,
         _: &[Option<usize>],
         is_selected: &dyn Fn(&[neutral::Value]) -> bool,
+        get_logged_argument: LoggedArguments,
         includes_nested: bool,
         state: Option<&State>,
     ) -> Vec<Firing<State>> {
@@ -281,9 +289,13 @@ impl neutral::Interpreter for TlaOracle<'_> {
             |arguments: &[Value]| is_selected(&arguments.iter().map(export_value).collect_vec());
         let state = state.map(Vec::as_slice);
         let mut instances = IndexMap::<_, Vec<Result<State>>, FxBuildHasher>::default();
-        for (arguments, outcome) in
-            self.list_outcomes(declaration, &is_selected, includes_nested, state)
-        {
+        for (arguments, outcome) in self.list_outcomes(
+            declaration,
+            &is_selected,
+            get_logged_argument,
+            includes_nested,
+            state,
+        ) {
             instances
                 .entry(arguments)
                 .or_default()

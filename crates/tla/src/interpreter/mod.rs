@@ -11,6 +11,7 @@ mod evaluator;
 mod expressions;
 mod functions;
 mod guarded_calls;
+mod logged_arguments;
 mod set_cache;
 mod sets;
 pub(crate) mod steps;
@@ -258,6 +259,7 @@ impl<'a> Interpreter<'a> {
         next: &Expr,
         action: ActionId,
         is_selected: &dyn Fn(&[Value]) -> bool,
+        hints: logged_arguments::ArgumentHints,
         includes_nested: bool,
         state: &[Value],
     ) -> Vec<(Vec<Value>, Result<Vec<State>>)> {
@@ -265,6 +267,7 @@ impl<'a> Interpreter<'a> {
         let result = self.visit_steps(
             next,
             Some(steps::ActionSelection {
+                hints,
                 action,
                 includes_nested,
             }),
@@ -317,6 +320,7 @@ impl<'a> Interpreter<'a> {
         let result = self.visit_steps(
             next,
             selection.map(|action| steps::ActionSelection {
+                hints: &|_| Vec::new(),
                 action,
                 includes_nested: false,
             }),

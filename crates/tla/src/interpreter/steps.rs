@@ -12,6 +12,7 @@ use super::actions::{complete_state, solve_conjuncts, solve_formula};
 use super::binders::{evaluate_bounds, visit_quantifier_bindings};
 use super::evaluator::Environment;
 use super::expressions::{evaluate, test_any};
+use super::logged_arguments::{ArgumentHints, evaluate_logged_bound};
 use super::sets::{estimate_size, is_symbolic};
 use crate::{
     Binder, Builtin, DefinitionId, Expr, ExprKind, Result, Span, Specification, State, Value,
@@ -79,7 +80,7 @@ pub fn list_actions(
 }
 
 /// Whether `formula`, which belongs to `action`, has a step of `expected` or of its disjuncts.
-fn has_action(
+pub fn has_action(
     interpreter: &Interpreter,
     formula: &Expr,
     action: ActionId,
@@ -105,7 +106,8 @@ fn has_action(
 pub type StepVisitor<'a> = &'a mut dyn FnMut(&ActionLabel, &Expr, Environment) -> Result<bool>;
 
 #[derive(Clone, Copy)]
-pub struct ActionSelection {
+pub struct ActionSelection<'a> {
+    pub hints: ArgumentHints<'a>,
     pub action: ActionId,
     /// Whether the steps of its named disjuncts count as its own.
     pub includes_nested: bool,
@@ -139,8 +141,21 @@ pub fn visit_steps(
     };
     let callee_label;
     let label = match &formula.kind {
-        ExprKind::Binder(_, bounds, _) => {
-            let sets = evaluate_bounds(bounds, environment)?;
+        ExprKind::Binder(_, bounds, body) => {
+            let sets = match selection {
+                Some(it) => (bounds.iter())
+                    .map(|bound| {
+                        evaluate_logged_bound(
+                            bound,
+                            body,
+                            [label.action, it.action],
+                            it.hints,
+                            environment,
+                        )
+                    })
+                    .collect(),
+                None => evaluate_bounds(bounds, environment),
+            }?;
             return visit_quantifier_bindings(bounds, &sets, environment, &mut |inner| {
                 visit_parts(label, inner)
             });

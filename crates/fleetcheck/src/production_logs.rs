@@ -1,0 +1,365 @@
+//! Divides log files into behaviours and clocks, and renames their identifiers to values of the model.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::Args;
+use fleetcheck_job::{Outline, Streams, TimedLine};
+use indexmap::{IndexMap, IndexSet};
+use itertools::Itertools;
+use rayon::prelude::*;
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+#[derive(Args, Debug)]
+pub struct LogLayout {
+    /// The lines with equal values of this key are one behaviour, such as those of one space
+    #[arg(long, value_name = "KEY")]
+    pub split_by: Option<String>,
+    /// The key of a line's time, a number or an RFC 3339 text; it orders the lines of several files
+    #[arg(long, value_name = "KEY")]
+    pub time_key: Option<String>,
+    /// The lines with equal values of this key have one clock [default: each file has one]
+    #[arg(long, value_name = "KEY", requires = "time_key")]
+    pub clock_key: Option<String>,
+    /// How far two clocks may differ, as a duration or in the unit of the times
+    #[arg(long, value_name = "SKEW", default_value = "0", requires = "time_key", value_parser = parse_skew)]
+    pub max_skew: f64,
+    /// Rename the logged values of these parameters to those of a TLA+ set or of their Murphi type, as in
+    /// u=Updates or p,q (repeatable)
+    #[arg(long = "bind", value_name = "PARAMETER,...[=CONSTANT]")]
+    pub bindings: Vec<String>,
+}
+
+fn parse_skew(text: &str) -> Result<f64, humantime::DurationError> {
+    match text.parse() {
+        Ok(skew @ 0.0..) => Ok(skew),
+        _ => humantime::parse_duration(text).map(|it| it.as_secs_f64()),
+    }
+}
+
+/// The lines of all files are numbered consecutively.
+pub struct LogFiles {
+    /// The name and the text of each.
+    pub files: Vec<(String, Vec<u8>)>,
+}
+
+struct Line<'a> {
+    number: u64,
+    text: Cow<'a, [u8]>,
+    time: f64,
+    behaviour: &'a str,
+    /// The index of the file, and the value of the clock's key.
+    clock: (usize, &'a str),
+}
+
+#[derive(Default)]
+pub struct Behaviour<'a> {
+    lines: Vec<Line<'a>>,
+    /// The value of the model for each identifier.
+    pub renamings: IndexMap<String, String>,
+}
+
+/// The values that the identifiers of some parameters are renamed to, in the order of their first occurrence.
+struct Binding<'a> {
+    parameters: Vec<&'a str>,
+    values: Vec<String>,
+}
+
+impl LogFiles {
+    fn iter_lines(&self) -> impl Iterator<Item = (usize, &[u8])> {
+        let files = self.files.iter().enumerate();
+        files.flat_map(|(index, (_, text))| {
+            text.split_inclusive(|&it| it == b'\n')
+                .map(move |it| (index, it))
+        })
+    }
+
+    /// Returns the name of the file that has the line `number`, and the line's number within it.
+    pub fn locate_line(&self, number: u64) -> (&str, u64) {
+        let counts = self
+            .iter_lines()
+            .take(number as usize)
+            .map(|(file, _)| file)
+            .dedup_with_count();
+        let (count, file) = counts.last().unwrap_or_default();
+        (&self.files[file].0, count as u64)
+    }
+
+    /// Returns the behaviours by the value of their key, in the order of their first lines.
+    pub fn split_behaviours(
+        &self,
+        layout: &LogLayout,
+        outline: &Outline,
+    ) -> Result<IndexMap<&str, Behaviour<'_>>> {
+        let bindings: Vec<_> = layout
+            .bindings
+            .iter()
+            .map(|it| Binding::parse(it, outline))
+            .try_collect()?;
+        let lines = self
+            .iter_lines()
+            .collect_vec()
+            .into_par_iter()
+            .enumerate()
+            .map(|(index, (file, text))| {
+                parse_line(index as u64 + 1, file, text, layout).with_context(|| {
+                    let (name, number) = self.locate_line(index as u64 + 1);
+                    format!("{name}: line {number}")
+                })
+            });
+        let mut behaviours = IndexMap::<_, Behaviour>::new();
+        for line in lines.collect::<Vec<_>>() {
+            let line = line?;
+            behaviours
+                .entry(line.behaviour)
+                .or_default()
+                .lines
+                .push(line);
+        }
+        if !bindings.is_empty() {
+            let results = behaviours
+                .values_mut()
+                .collect_vec()
+                .into_par_iter()
+                .map(|it| it.rename_identifiers(&bindings));
+            results
+                .collect::<Vec<_>>()
+                .into_iter()
+                .collect::<Result<()>>()?;
+        }
+        Ok(behaviours)
+    }
+}
+
+/// A line that is no JSON object, or that says nothing about the model, needs no key. The validation judges it.
+fn parse_line<'a>(
+    number: u64,
+    file: usize,
+    text: &'a [u8],
+    layout: &LogLayout,
+) -> Result<Line<'a>> {
+    let fields: HashMap<Cow<str>, &RawValue, rustc_hash::FxBuildHasher> =
+        serde_json::from_slice(text).unwrap_or_default();
+    let is_event = ["rule", "parameters", "state"]
+        .iter()
+        .any(|it| fields.contains_key(*it));
+    let get_field = |key: &Option<String>| {
+        let get_value = |key: &String| {
+            fields
+                .get(key.as_str())
+                .map(|it| it.get())
+                .with_context(|| format!("it lacks the key {key:?}"))
+        };
+        key.as_ref().filter(|_| is_event).map(get_value).transpose()
+    };
+    let parse_time = |text: &str| {
+        let text = text.trim_matches('"');
+        let parse_date = || {
+            Some(
+                text.parse::<jiff::Timestamp>()
+                    .ok()?
+                    .as_duration()
+                    .as_secs_f64(),
+            )
+        };
+        let time = text
+            .parse()
+            .ok()
+            .filter(|it: &f64| it.is_finite())
+            .or_else(parse_date);
+        time.with_context(|| format!("its time {text} is neither a number nor an RFC 3339 text"))
+    };
+    Ok(Line {
+        number,
+        text: text.into(),
+        time: get_field(&layout.time_key)?.map_or(Ok(0.0), parse_time)?,
+        behaviour: get_field(&layout.split_by)?.unwrap_or_default(),
+        clock: get_field(&layout.clock_key)?.map_or((file, ""), |it| (0, it)),
+    })
+}
+
+impl<'a> Binding<'a> {
+    fn parse(text: &'a str, outline: &Outline) -> Result<Self> {
+        let (names, constant) = text
+            .split_once('=')
+            .map_or((text, None), |(names, it)| (names, Some(it)));
+        let parameters = names.split(',').map(str::trim).collect_vec();
+        let declared = || {
+            outline
+                .rules
+                .iter()
+                .chain(&outline.enclosing_actions)
+                .flat_map(|it| &it.parameters)
+        };
+        if let Some(name) = parameters
+            .iter()
+            .find(|name| declared().all(|it| it.name != **name))
+        {
+            bail!("--bind {text}: no rule has the parameter {name:?}");
+        }
+        let values = match constant {
+            Some(constant) => {
+                let value = outline
+                    .constants
+                    .iter()
+                    .find(|(name, _)| name == constant.trim());
+                let elements = value.and_then(|(_, it)| it.strip_prefix('{')?.strip_suffix('}'));
+                let elements = elements.with_context(|| {
+                    format!("--bind {text}: the model has no constant set {constant:?}")
+                })?;
+                elements
+                    .split(',')
+                    .map(|it| it.trim().trim_matches('"').to_owned())
+                    .collect()
+            }
+            None => {
+                let domain = declared()
+                    .filter(|it| it.name == parameters[0])
+                    .find_map(|it| it.domain.as_ref());
+                let domain = domain.with_context(|| {
+                    format!("--bind {text}: name the set of its values, as in {text}=Updates")
+                })?;
+                domain
+                    .iter()
+                    .map(|it| it.format_text(outline.notation))
+                    .collect()
+            }
+        };
+        Ok(Self { parameters, values })
+    }
+}
+
+/// Returns `value` or, if it is an array, its elements.
+fn list_elements(value: &mut Value) -> &mut [Value] {
+    match value {
+        Value::Array(elements) => elements,
+        _ => std::slice::from_mut(value),
+    }
+}
+
+fn find_identifier(value: &Value) -> Option<String> {
+    (value.as_str().map(str::to_owned)).or_else(|| value.as_number().map(ToString::to_string))
+}
+
+/// Renames the strings and the keys within `value`, and the indexes in a key such as `rows[ID].status`.
+fn rename_value(value: &mut Value, renamings: &IndexMap<String, String>) {
+    let rename_part = |part: &str| {
+        let name = part.strip_suffix(']').map(|it| it.trim_matches('"'));
+        name.and_then(|it| renamings.get(it))
+            .map_or(part.to_owned(), |it| format!("{it}]"))
+    };
+    match value {
+        Value::String(text) => renamings
+            .get(text)
+            .into_iter()
+            .for_each(|it| text.clone_from(it)),
+        Value::Array(elements) => elements
+            .iter_mut()
+            .for_each(|it| rename_value(it, renamings)),
+        Value::Object(entries) => {
+            let rename_entry = |(key, mut value): (String, Value)| {
+                rename_value(&mut value, renamings);
+                let rename_path = || key.split_inclusive(['[', ']']).map(rename_part).collect();
+                (
+                    renamings.get(&key).cloned().unwrap_or_else(rename_path),
+                    value,
+                )
+            };
+            *entries = std::mem::take(entries)
+                .into_iter()
+                .map(rename_entry)
+                .collect();
+        }
+        _ => {}
+    }
+}
+
+impl Behaviour<'_> {
+    fn rename_identifiers(&mut self, bindings: &[Binding]) -> Result<()> {
+        let parse_object = |line: &Line| {
+            serde_json::from_slice(&line.text)
+                .ok()
+                .filter(Value::is_object)
+        };
+        let mut objects: Vec<Option<Value>> = self.lines.par_iter().map(parse_object).collect();
+        for Binding { parameters, values } in bindings {
+            let mut identifiers = IndexSet::new();
+            let entries = objects
+                .iter_mut()
+                .flatten()
+                .filter_map(|it| it.get_mut("parameters")?.as_object_mut());
+            for (_, argument) in entries
+                .flatten()
+                .filter(|(name, _)| parameters.contains(&name.as_str()))
+            {
+                for element in list_elements(argument) {
+                    let Some(identifier) = find_identifier(element) else {
+                        continue;
+                    };
+                    let (index, _) = identifiers.insert_full(identifier.clone());
+                    let create_error = || {
+                        anyhow!(
+                            "--bind {}: the log has more than the model's {index} values, such as {identifier:?}; raise the constant",
+                            parameters.join(",")
+                        )
+                    };
+                    *element = values.get(index).ok_or_else(create_error)?.as_str().into();
+                }
+            }
+            for (identifier, value) in identifiers.into_iter().zip(values) {
+                // A number is common enough to name different things, so it is renamed only as a bound parameter.
+                if identifier.parse::<f64>().is_err() {
+                    ensure!(
+                        !self.renamings.contains_key(&identifier),
+                        "two options --bind rename the identifier {identifier:?}"
+                    );
+                    self.renamings.insert(identifier, value.clone());
+                }
+            }
+        }
+        let is_bound = |name: &str| bindings.iter().any(|it| it.parameters.contains(&name));
+        self.lines
+            .par_iter_mut()
+            .zip(objects)
+            .for_each(|(line, object)| {
+                let Some(mut object) = object else {
+                    return;
+                };
+                let parameters = object
+                    .get_mut("parameters")
+                    .and_then(Value::as_object_mut)
+                    .into_iter()
+                    .flatten();
+                parameters
+                    .filter(|(name, _)| !is_bound(name))
+                    .for_each(|(_, it)| rename_value(it, &self.renamings));
+                object
+                    .get_mut("state")
+                    .into_iter()
+                    .for_each(|it| rename_value(it, &self.renamings));
+                line.text = format!("{object}\n").into_bytes().into();
+            });
+        Ok(())
+    }
+
+    pub fn list_streams(&self) -> Streams<'_> {
+        let mut streams = IndexMap::<_, Vec<_>>::new();
+        for Line {
+            number,
+            text,
+            time,
+            clock,
+            ..
+        } in &self.lines
+        {
+            streams.entry(clock).or_default().push(TimedLine {
+                number: *number,
+                time: *time,
+                text,
+            });
+        }
+        streams.into_values().collect()
+    }
+}

@@ -27,6 +27,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Conformance tests](design/conformance-tests.md) | An implementation takes, for each mutant, a step on which that differs from the model |
 | [Production logs](design/production-logs.md) | Logs are divided by space and clock, and a depth-first search orders the clocks |
 | [Simulation](design/simulation.md) | Random walks find the defects that lie beyond a breadth-first search |
+| [Required walks](design/required-walks.md) | The walks that a verdict waits for are independent segments, which threads and members share |
 | [Locality](design/locality.md) | How the first engine chose its leaf; replaced by sets |
 
 ## Sets

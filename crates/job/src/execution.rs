@@ -8,8 +8,9 @@ use fleetcheck_engine::{
     StealReply, Summary, WalkProgress,
 };
 use fleetcheck_simulation::{Simulation, WalkProblem};
+use serde::{Deserialize, Serialize};
 
-use crate::side_searches::background_walks::BackgroundWalks;
+use crate::side_searches::background_walks::{BackgroundWalks, PassedSegments};
 use crate::{Doubt, EarlyViolation, Job, JobError, RunResult, Verdict};
 
 pub struct Execution {
@@ -136,15 +137,20 @@ impl Execution {
     }
 }
 
-/// A report is an optional early violation, followed by the report of the method.
-fn join_report(early_violation: Option<&WalkProgress>, report: &[u8]) -> Vec<u8> {
-    let mut bytes =
-        postcard::to_stdvec(&early_violation).expect("an early violation is serializable");
+/// Precedes the report of the method.
+#[derive(Default, Serialize, Deserialize)]
+struct WalkReport {
+    early_violation: Option<WalkProgress>,
+    passed_segments: PassedSegments,
+}
+
+fn join_report(walks: &WalkReport, report: &[u8]) -> Vec<u8> {
+    let mut bytes = postcard::to_stdvec(walks).expect("a report is serializable");
     bytes.extend_from_slice(report);
     bytes
 }
 
-fn split_report(bytes: &[u8]) -> Result<(Option<WalkProgress>, &[u8]), EngineError> {
+fn split_report(bytes: &[u8]) -> Result<(WalkReport, &[u8]), EngineError> {
     postcard::take_from_bytes(bytes)
         .map_err(|error| EngineError::Internal(format!("malformed report: {error}")))
 }
@@ -197,35 +203,45 @@ impl Participant for Execution {
     }
 
     fn take_report(&self) -> Vec<u8> {
-        let early_violation = self
-            .get_walks()
-            .and_then(BackgroundWalks::get_early_violation);
-        let early_violation = early_violation.filter(|_| !self.is_violation_shared.load(Relaxed));
-        join_report(early_violation, &self.get_participant().take_report())
+        let walks = self.get_walks().map(|walks| WalkReport {
+            early_violation: (walks.get_early_violation())
+                .filter(|_| !self.is_violation_shared.load(Relaxed))
+                .cloned(),
+            passed_segments: walks.get_passed_segments(),
+        });
+        join_report(
+            &walks.unwrap_or_default(),
+            &self.get_participant().take_report(),
+        )
     }
 
     fn merge_reports(&self, reports: &[Vec<u8>]) -> Result<Vec<u8>, EngineError> {
-        let (mut early_violations, mut inner_reports) = (Vec::new(), Vec::new());
+        let (mut merged_walks, mut inner_reports) = (WalkReport::default(), Vec::new());
         for report in reports {
-            let (early_violation, report) = split_report(report)?;
-            early_violations.extend(early_violation);
+            let (walks, report) = split_report(report)?;
+            let violations = merged_walks
+                .early_violation
+                .into_iter()
+                .chain(walks.early_violation);
+            merged_walks.early_violation =
+                violations.min_by_key(|it| (it.result.len(), it.result.clone()));
+            merged_walks.passed_segments.merge(&walks.passed_segments);
             inner_reports.push(report.to_vec());
         }
-        let shortest = (early_violations.iter()).min_by_key(|it| (it.result.len(), &it.result));
         let merged = self.get_participant().merge_reports(&inner_reports)?;
-        Ok(join_report(shortest, &merged))
+        Ok(join_report(&merged_walks, &merged))
     }
 
     fn advance_round(&self, merged_report: &[u8]) -> Result<Advance, EngineError> {
-        let (early_violation, report) = split_report(merged_report)?;
+        let (walk_report, report) = split_report(merged_report)?;
         let advance = self.get_participant().advance_round(report)?;
-        if let Some((walks, early_violation)) = self.get_walks().zip(early_violation) {
+        if let Some((walks, early_violation)) = self.get_walks().zip(walk_report.early_violation) {
             walks.adopt_early_violation(early_violation);
             self.is_violation_shared.store(true, Relaxed);
         }
         if let Method::Search(engine, walks) = &self.method {
             walks.set_idle(engine.is_idle());
-            walks.record_progress(engine.count_closed_states());
+            walks.record_progress(engine.count_closed_states(), &walk_report.passed_segments);
         }
         Ok(advance)
     }
@@ -250,7 +266,10 @@ impl Participant for Execution {
                 Some(result.into_walk_progress())
             }),
         };
-        let progress = self.get_participant().get_progress();
+        let mut progress = self.get_participant().get_progress();
+        if self.get_walks().is_some_and(BackgroundWalks::is_awaited) {
+            (progress.phase, progress.audited_percentage) = ("walking".to_owned(), None);
+        }
         let doubts = (progress.remarks.iter()).filter_map(|remark| Doubt::decode_remark(remark));
         let doubts = self
             .job

@@ -5,6 +5,7 @@
 //! violation. If a `VIEW` or `SYMMETRY` may hide one, the search has [*required*](required) walks.
 
 mod required;
+mod segments;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -17,6 +18,7 @@ use fleetcheck_simulation::{
 };
 
 use self::required::RequiredWalks;
+pub(crate) use self::segments::PassedSegments;
 use crate::job::create_job;
 use crate::{Job, JobError, MODEL_STACK_BYTES, RunResult};
 
@@ -40,6 +42,8 @@ struct EarlyViolationSlot {
     first: OnceLock<WalkProgress>,
     /// Replaces an early violation that was stored during its shrinking.
     shrunk: OnceLock<WalkProgress>,
+    /// Replaces both once all required walks have ended.
+    least: OnceLock<WalkProgress>,
 }
 
 impl EarlyViolationSlot {
@@ -72,7 +76,7 @@ impl BackgroundWalks {
     pub fn start(job: &Job, resources: &Resources) -> Self {
         let (stop, early_violation) = (CancellationToken::default(), Arc::default());
         let required_walks =
-            needs_required_walks(job).then(|| RequiredWalks::start(job, &early_violation));
+            needs_required_walks(job).then(|| RequiredWalks::new(job, resources, &early_violation));
         let shared = Arc::new(Shared {
             job: Job {
                 stop: stop.clone(),
@@ -103,6 +107,7 @@ impl BackgroundWalks {
     pub fn set_member(&self, member: usize, member_count: usize) {
         self.0.has_peers.store(member_count > 1, Relaxed);
         self.0.member.store(member as u64, Relaxed);
+        (self.1.iter()).for_each(|walks| walks.set_member(member, member_count));
     }
 
     /// While the search leaves this member idle, the walks use all of its threads.
@@ -110,12 +115,18 @@ impl BackgroundWalks {
         self.0.is_member_idle.store(is_idle, Relaxed);
     }
 
-    /// Records that the closed levels of the search hold `state_count` states.
-    pub fn record_progress(&self, state_count: u128) {
-        // Member 0 creates the result.
-        if let (Some(walks), 0) = (&self.1, self.0.member.load(Relaxed)) {
-            walks.raise_quota(state_count);
-        }
+    /// Records that the closed levels of the search hold `state_count` states, and that some member has run `passed`.
+    pub fn record_progress(&self, state_count: u128, passed: &PassedSegments) {
+        (self.1.iter()).for_each(|walks| walks.record_progress(state_count, passed));
+    }
+
+    pub fn get_passed_segments(&self) -> PassedSegments {
+        (self.1.as_ref()).map_or_else(Default::default, |walks| walks.get_passed_segments())
+    }
+
+    /// Whether the search has ended, and the verdict waits for walks.
+    pub fn is_awaited(&self) -> bool {
+        self.1.as_ref().is_some_and(|walks| walks.is_awaited())
     }
 
     /// Waits for the required walks of a search that has ended at `state_count` states without a violation.
@@ -124,19 +135,25 @@ impl BackgroundWalks {
         state_count: u128,
         stop: &CancellationToken,
     ) -> Result<(), JobError> {
-        match self
-            .1
-            .as_ref()
-            .map(|it| it.complete_walks(state_count, stop))
-        {
-            Some(Err(error)) if self.get_early_violation().is_none() => Err(error),
-            _ => Ok(()),
+        match (self.1.as_ref()).map(|it| it.complete_walks(state_count, stop)) {
+            Some(Ok(Some(result))) => {
+                _ = self
+                    .0
+                    .early_violation
+                    .least
+                    .set(result.into_walk_progress())
+            }
+            Some(Err(error)) if self.get_early_violation().is_none() => return Err(error),
+            _ => {}
         }
+        Ok(())
     }
 
     pub fn get_early_violation(&self) -> Option<&WalkProgress> {
         let early_violation = &self.0.early_violation;
-        early_violation.shrunk.get().or(early_violation.first.get())
+        (early_violation.least.get())
+            .or(early_violation.shrunk.get())
+            .or(early_violation.first.get())
     }
 
     /// Keeps the first early violation of any member, and ends the timed walks unless they have found it.

@@ -68,6 +68,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [TLA+ evaluation](design/tla-evaluation.md) | Both evaluators share one definition of errors and laziness |
 | [Transition tables](design/transition-tables.md) | Tables over batches of rows answer before the decision trees |
 | [Flat TLA+ speed](design/flat-tla-speed.md) | Fewer lookups for each state on one thread |
+| [Canonical forms](design/canonical-forms.md) | Permutations as conditional swaps, one vector for the digest of an orbit, and a filter that keeps the least origin |
 | [Thread scaling](design/thread-scaling.md) | A thread expands the states that it has generated |
 | [TLA+ start-up](design/tla-start-up.md) | What a small run may spend before its first state |
 | [Temporal formulas](design/temporal-formulas.md) | A negated formula becomes stages, and fairness becomes rules |

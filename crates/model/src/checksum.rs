@@ -35,6 +35,27 @@ static POWERS: LazyLock<[[u64; 256]; 8]> = LazyLock::new(|| {
     })
 });
 
+/// An exponent of small magnitude has three digits of this width, and a signed rest.
+const DIGIT_BITS: u32 = 12;
+const REST_BIAS: i64 = 1 << 13;
+
+/// The powers of `GENERATOR` for the values of each digit, and for the rest plus `REST_BIAS`.
+static DIGIT_POWERS: LazyLock<([[u64; 1 << DIGIT_BITS]; 3], Vec<u64>)> = LazyLock::new(|| {
+    let list_powers = |first: i64, shift: u32| {
+        let [first, factor] =
+            [first, 1].map(|it| raise_generator([(it << shift) as u64; 2]) as u64);
+        std::iter::successors(Some(first), move |&power| {
+            Some(multiply_elements(power, factor))
+        })
+    };
+    let create_table = |digit| {
+        let mut powers = list_powers(0, digit * DIGIT_BITS);
+        std::array::from_fn(|_| powers.next().unwrap_or_default())
+    };
+    let rest_powers = list_powers(-REST_BIAS, 3 * DIGIT_BITS).take(2 * REST_BIAS as usize);
+    ([0, 1, 2].map(create_table), rest_powers.collect())
+});
+
 /// The byte tables of a word take 32 KiB, so a wide state has them only for its first words.
 const MAX_TABULATED_WORD_COUNT: usize = 128;
 
@@ -171,6 +192,38 @@ pub fn raise_generator(exponent: Exponent) -> u128 {
     }))
 }
 
+/// Returns the sum of the terms with the logarithms `exponents`, which are at most 64. Each takes 3 multiplications
+/// instead of 7 if its magnitude is below 2^49.
+#[inline(always)]
+pub fn sum_terms(exponents: &[Exponent]) -> u128 {
+    assert!(
+        exponents.len() <= 64,
+        "the sum of more products may overflow"
+    );
+    let (digit_powers, rest_powers) = &*DIGIT_POWERS;
+    let mut sums = [0_u128; 2];
+    for exponent in exponents {
+        for (sum, &lane) in sums.iter_mut().zip(exponent) {
+            let get_power = |digit: u32| {
+                digit_powers[digit as usize]
+                    [(lane >> (digit * DIGIT_BITS)) as usize % (1 << DIGIT_BITS)]
+            };
+            *sum += match rest_powers.get(((lane as i64 >> (3 * DIGIT_BITS)) + REST_BIAS) as usize)
+            {
+                Some(&power) => {
+                    u128::from(multiply_elements(get_power(0), get_power(1)))
+                        * u128::from(multiply_elements(get_power(2), power))
+                }
+                None => raise_generator([lane, 0]) & u128::from(MODULUS),
+            };
+        }
+    }
+    pack_lanes(sums.map(|sum| {
+        let folded = (sum as u64 & MODULUS) + ((sum >> 61) as u64 & MODULUS) + (sum >> 122) as u64;
+        reduce_element((folded & MODULUS) + (folded >> 61))
+    }))
+}
+
 /// Returns the checksum of the union of two disjoint sets. The empty set has the checksum 0.
 #[inline]
 pub fn add_checksums(left: u128, right: u128) -> u128 {
@@ -251,6 +304,18 @@ mod tests {
     use super::*;
     use crate::Layout;
     use crate::ir::Domain;
+
+    #[test]
+    fn a_sum_of_terms_is_that_of_the_single_terms() {
+        let random = &mut fastrand::Rng::with_seed(0);
+        for count in 0..=64 {
+            let exponents = Vec::from_iter(
+                (0..count).map(|_| [(); 2].map(|()| (random.i64(..) >> random.u32(3..20)) as u64)),
+            );
+            let terms = exponents.iter().map(|&it| raise_generator(it));
+            assert_eq!(sum_terms(&exponents), terms.fold(0, add_checksums));
+        }
+    }
 
     #[test]
     fn terms_factor_and_differ() {

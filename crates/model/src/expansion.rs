@@ -23,6 +23,12 @@ pub struct Expansion {
     pub failures: Vec<(Transition, FailureId)>,
     /// Rules, each with a number of firings that were only counted. A rule may recur.
     pub skipped_counts: Vec<(usize, u32)>,
+    /// After [`Expander::expand_numbered_states`](crate::Expander::expand_numbered_states): the index of each successor
+    /// among those of its source, and their number for each source. Both are functions of the source.
+    pub successor_indexes: Vec<u32>,
+    pub successor_counts: Vec<u32>,
+    /// States that are known to have a successor other than themselves, which may have been only counted.
+    pub moving_sources: Vec<u32>,
     word_count: usize,
     successor_count: usize,
     /// Both buffers keep their length, so that reuse initializes nothing.
@@ -48,8 +54,22 @@ impl Expansion {
         self.pruned.clear();
         self.failures.clear();
         self.skipped_counts.clear();
+        self.moving_sources.clear();
         self.word_count = word_count;
         self.successor_count = 0;
+    }
+
+    /// Sets the indexes and counts of the successors of `source_count` states, of which none was dropped.
+    pub fn index_successors(&mut self, source_count: usize) {
+        let counts = &mut self.successor_counts;
+        counts.clear();
+        counts.resize(source_count, 0);
+        self.successor_indexes.clear();
+        for transition in &self.transitions[..self.successor_count] {
+            self.successor_indexes
+                .push(counts[transition.source as usize]);
+            counts[transition.source as usize] += 1;
+        }
     }
 
     /// Returns one transition per successor.

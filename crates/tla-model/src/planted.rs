@@ -14,6 +14,15 @@ pub enum PlantedFault {
     IgnoredAssignmentFailure,
     /// A state counts as unchanged by a permutation whatever it does to the first two elements of a set.
     UnrelatedElement,
+    /// A permutation leaves the extensions of slots, or the flags of large sets, where they are.
+    UnmovedExtension,
+    UnmovedFlag,
+    /// Of two successors with one key, that of the earlier state in the batch stays, whatever its number.
+    IgnoredNumber,
+    /// Excluded successors count as checked although an invariant has failed in them.
+    KeptViolation,
+    /// The vector of an orbit keeps the value of the previous row if only a local code differs.
+    IgnoredExtension,
 }
 
 #[cfg(feature = "planted-faults")]

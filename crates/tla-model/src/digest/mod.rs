@@ -7,12 +7,12 @@
 
 pub mod image_ranks;
 pub mod markings;
-
-use std::sync::OnceLock;
+mod orbit_terms;
 
 use fleetcheck_flat::prefetch_element;
 use fleetcheck_model::{
-    Exponent, Field, StateChecksum, add_exponents, raise_generator, subtract_exponents,
+    Exponent, Field, StateChecksum, add_exponents, divide_checksum, raise_generator,
+    subtract_exponents,
 };
 use fleetcheck_tla::Specification;
 use rustc_hash::FxHashMap;
@@ -22,12 +22,10 @@ use crate::fault::grow_stack;
 use crate::layout::{BitReader, Escape, Formats, ShapeKind, ValueCodec};
 use crate::value::{Kind, Store, Value};
 use markings::{Marking, list_markings};
+pub use orbit_terms::OrbitTerms;
 
 /// The sum of 2^23 exponents of this width does not overflow.
 const EXPONENT_BITS: u32 = 40;
-
-/// The tables of one word of a key take 32 KiB.
-const MAX_TABULATED_WORD_COUNT: usize = 256;
 
 /// One thread's cache of the exponents of escaped values.
 #[derive(Clone, Default)]
@@ -129,19 +127,26 @@ fn hash_bytes(path: u64, kind: Kind, bytes: &[u8]) -> Exponent {
     [hash as u64, (hash >> 64) as u64].map(|half| half >> (64 - EXPONENT_BITS))
 }
 
+/// Hashes the `exponent` of an element or a key at the `path` of its container.
+fn hash_exponent(path: u64, exponent: Exponent) -> Exponent {
+    hash_bytes(
+        path,
+        Kind::Set,
+        exponent.map(u64::to_le_bytes).as_flattened(),
+    )
+}
+
+fn convert_to_path([low, high]: Exponent) -> u64 {
+    low ^ high.rotate_left(32)
+}
+
 impl Orbits {
     fn hash_element(&self, store: &Store, path: u64, element: Value) -> Exponent {
-        let exponent = self.hash_value(store, 0, element);
-        hash_bytes(
-            path,
-            Kind::Set,
-            exponent.map(u64::to_le_bytes).as_flattened(),
-        )
+        hash_exponent(path, self.hash_value(store, 0, element))
     }
 
     fn extend_path(&self, store: &Store, path: u64, key: Value) -> u64 {
-        let [low, high] = self.hash_element(store, !path, key);
-        low ^ high.rotate_left(32)
+        convert_to_path(self.hash_element(store, !path, key))
     }
 
     /// Hashes the item of a function at `key`, or the element of a set if that is `Value::NONE`.
@@ -197,32 +202,32 @@ pub struct Digest {
     orbits: Orbits,
     /// By slot.
     paths: Vec<u64>,
-    /// Absent if the tables of all markings would exceed [`MAX_TABULATED_WORD_COUNT`].
+    /// Absent in a digest for ranks.
     checksum: Option<StateChecksum>,
     /// The logarithm of `common_factor`.
     pub common_exponent: Exponent,
     pub variables: Vec<String>,
-    /// The other markings, each with its digest once that is needed.
-    images: Vec<(Marking, OnceLock<Digest>)>,
+    /// All markings, starting with `orbits`. The mean of their terms of a state is the mean term of its orbit.
+    markings: Vec<Orbits>,
+    /// The inverse of their number, as a checksum.
+    pub marking_share: u128,
     /// Hashes each model value under its own name, if the marking does not and the states have ranks.
     pub rank_digest: Option<Box<Digest>>,
 }
 
 impl Digest {
     pub fn new(specification: &Specification, codec: &ValueCodec) -> Self {
-        let mut markings = list_markings(&specification.symmetry);
+        let markings = list_markings(&specification.symmetry);
         let mut digest =
-            Self::from_marking(&specification.variables, codec, markings.remove(0), true);
+            Self::from_marking(&specification.variables, codec, markings[0].clone(), true);
         let has_ranks = codec.layout.count_key_words() == codec.layout.word_count;
         if has_ranks && digest.orbits.0.iter().any(|(name, text)| name != text) {
             let variables = &specification.variables;
             let rank_digest = Self::from_marking(variables, codec, Marking::default(), false);
             digest.rank_digest = Some(rank_digest.into());
         }
-        digest.images = markings
-            .into_iter()
-            .map(|it| (it, OnceLock::new()))
-            .collect();
+        digest.marking_share = divide_checksum(raise_generator([0; 2]), markings.len() as u32);
+        digest.markings = markings.into_iter().map(Orbits).collect();
         digest
     }
 
@@ -235,18 +240,6 @@ impl Digest {
                 subtract_exponents(sum, self.orbits.hash_value(store, path, value))
             });
         self.common_factor = raise_generator(exponent);
-    }
-
-    /// Lists the digests of all markings. The mean of their terms of a state is the mean term of its orbit.
-    pub fn list_images(&self, codec: &ValueCodec) -> Vec<&Self> {
-        let is_tabulated =
-            self.images.len() * codec.layout.count_key_words() <= MAX_TABULATED_WORD_COUNT;
-        let others = self.images.iter().map(|(marking, digest)| {
-            digest.get_or_init(|| {
-                Self::from_marking(&self.variables, codec, marking.clone(), is_tabulated)
-            })
-        });
-        std::iter::once(self).chain(others).collect()
     }
 
     fn from_marking(
@@ -319,7 +312,8 @@ impl Digest {
             common_factor: raise_generator(common),
             common_exponent: common,
             variables: variables.to_vec(),
-            images: Vec::new(),
+            markings: Vec::new(),
+            marking_share: 0,
             rank_digest: None,
             fields,
             orbits,

@@ -1,11 +1,8 @@
 //! Converts between the states that the engine stores and the rows of one thread.
 
-use fleetcheck_model::{
-    Exponent, add_checksums, divide_checksum, multiply_checksums, raise_generator, scale_checksum,
-    subtract_exponents,
-};
+use fleetcheck_model::{Exponent, add_checksums, multiply_checksums, raise_generator};
 
-use crate::digest::{Digest, EscapeExponents};
+use crate::digest::{Digest, EscapeExponents, OrbitTerms};
 use crate::layout::{Escape, EscapeWriter, Halt, RowLayout, ValueCodec};
 use crate::symmetry::Canonicalizer;
 use crate::tables::RowBatch;
@@ -19,21 +16,22 @@ pub struct Converter {
     permutations: Vec<u32>,
     escapes: Vec<Escape>,
     escape_writer: EscapeWriter,
-    /// By the index in [`Digest::list_images`].
-    escape_exponents: Vec<EscapeExponents>,
+    escape_exponents: EscapeExponents,
+    orbit_terms: OrbitTerms,
     /// For [`Digest::rank_digest`].
     rank_exponents: EscapeExponents,
 }
 
 impl Converter {
-    pub fn new(codec: &ValueCodec, canonicalizer: Option<Canonicalizer>) -> Self {
+    pub fn new(codec: &mut ValueCodec, canonicalizer: Option<Canonicalizer>) -> Self {
         let mut converter = Self {
             layout: RowLayout::new(codec),
             canonicalizer,
             permutations: Vec::new(),
             escapes: Vec::new(),
             escape_writer: EscapeWriter::default(),
-            escape_exponents: vec![EscapeExponents::default()],
+            escape_exponents: EscapeExponents::default(),
+            orbit_terms: OrbitTerms::default(),
             rank_exponents: EscapeExponents::default(),
         };
         converter.widen_rows(codec);
@@ -41,21 +39,19 @@ impl Converter {
     }
 
     /// Makes room for all codes of `codec`, which invalidates all rows.
-    pub fn widen_rows(&mut self, codec: &ValueCodec) {
+    pub fn widen_rows(&mut self, codec: &mut ValueCodec) {
         self.layout = RowLayout::new(codec);
         if let Some(canonicalizer) = &mut self.canonicalizer {
-            canonicalizer.adopt_layout(&self.layout);
+            canonicalizer.adopt_layout(&self.layout, codec);
         }
     }
 
     pub fn count_bytes(&self) -> usize {
         let symmetry_bytes = self.canonicalizer.as_ref().map(Canonicalizer::count_bytes);
-        let exponent_bytes = self
-            .escape_exponents
-            .iter()
-            .chain([&self.rank_exponents])
-            .map(EscapeExponents::count_bytes);
-        exponent_bytes.sum::<usize>() + symmetry_bytes.unwrap_or(0)
+        self.escape_exponents.count_bytes()
+            + self.rank_exponents.count_bytes()
+            + self.orbit_terms.count_bytes()
+            + symmetry_bytes.unwrap_or(0)
     }
 
     /// Overwrites `rows` with those of the concatenated `states`.
@@ -114,19 +110,15 @@ impl Converter {
         Ok(layout.write_states(codec, rows, &mut self.escape_writer, states))
     }
 
-    /// Returns the exponent of each of the concatenated `keys`, and leaves their escapes in `self.escapes`.
+    /// Returns the exponent of each of the concatenated `keys`.
     pub fn compute_exponents(
         &mut self,
         codec: &mut ValueCodec,
         digest: &Digest,
         keys: &[u64],
     ) -> Vec<Exponent> {
-        let length = codec.layout.count_key_words();
-        match self.canonicalizer {
-            Some(_) => codec.decode_escapes(keys, length, &mut self.escapes),
-            None => codec.find_escapes(keys, length, &mut self.escapes),
-        }
-        digest.compute_exponents(codec, keys, &self.escapes, &mut self.escape_exponents[0])
+        codec.find_escapes(keys, codec.layout.count_key_words(), &mut self.escapes);
+        digest.compute_exponents(codec, keys, &self.escapes, &mut self.escape_exponents)
     }
 
     /// Returns the exponent that gives the rank of `state`, which has no hidden words.
@@ -150,53 +142,23 @@ impl Converter {
         digest: &Digest,
         keys: &[u64],
     ) -> Result<u128, Halt> {
-        let mut exponents = self.compute_exponents(codec, digest, keys);
         let Some(canonicalizer) = &mut self.canonicalizer else {
-            return Ok(exponents
-                .into_iter()
-                .map(raise_generator)
-                .fold(0, add_checksums));
+            let exponents = self.compute_exponents(codec, digest, keys).into_iter();
+            return Ok(exponents.map(raise_generator).fold(0, add_checksums));
         };
         let (layout, stride) = (&self.layout, self.layout.word_count);
         let (length, mut words) = (codec.layout.count_key_words(), Vec::new());
+        codec.decode_escapes(keys, length, &mut self.escapes);
         layout.write_rows(keys, length, &self.escapes, &mut words)?;
-        canonicalizer.find_cosets(
-            layout,
-            codec,
-            RowBatch {
-                words: &words,
-                stride,
-            },
-        );
-        let (order, images) = (
-            canonicalizer.permuter.maps.list.len(),
-            digest.list_images(codec),
-        );
-        self.escape_exponents
-            .resize_with(images.len(), EscapeExponents::default);
-        let mut checksum = 0;
-        for (index, image) in images.iter().enumerate() {
-            if index > 0 {
-                exponents = image.compute_exponents(
-                    codec,
-                    keys,
-                    &self.escapes,
-                    &mut self.escape_exponents[index],
-                );
-            }
-            let terms = exponents.iter().enumerate().map(|(row, &exponent)| {
-                let orbit_size = order / canonicalizer.get_permutations(row).1;
-                scale_checksum(raise_generator(exponent), orbit_size as u128)
-            });
-            let factor = raise_generator(subtract_exponents(
-                image.common_exponent,
-                digest.common_exponent,
-            ));
-            checksum = add_checksums(
-                checksum,
-                multiply_checksums(terms.fold(0, add_checksums), factor),
-            );
-        }
-        Ok(divide_checksum(checksum, images.len() as u32))
+        let batch = RowBatch {
+            words: &words,
+            stride,
+        };
+        canonicalizer.find_cosets(layout, codec, batch);
+        let order = canonicalizer.permuter.maps.list.len();
+        let orbit_sizes =
+            (0..batch.count_rows()).map(|row| order / canonicalizer.get_permutations(row).1);
+        let checksum = (self.orbit_terms).sum_terms((layout, codec), digest, batch, orbit_sizes);
+        Ok(multiply_checksums(checksum, digest.marking_share))
     }
 }

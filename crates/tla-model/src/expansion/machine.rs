@@ -88,9 +88,9 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn new(runner: TaskRunner, canonicalizer: Option<Canonicalizer>) -> Self {
+    pub fn new(mut runner: TaskRunner, canonicalizer: Option<Canonicalizer>) -> Self {
         Self {
-            converter: Converter::new(&runner.evaluator.reader.inputs.codec, canonicalizer),
+            converter: Converter::new(&mut runner.evaluator.reader.inputs.codec, canonicalizer),
             tables: Tables::new(&runner),
             states: Vec::new(),
             rows: Vec::new(),
@@ -296,14 +296,22 @@ impl Machine {
                 }
                 current_rule = rules.next();
             }
-            (machine.tables.builder).add_successors(context, batch, firings.get_slice(), expansion)
+            let builder = &mut machine.tables.builder;
+            builder.add_successors(context, batch, firings.get_slice(), expansion)?;
+            builder.derive_values(context, expansion)
         });
         current_rule.is_some()
     }
 
     /// Adds the firings of all rules in the loaded states to `expansion`. For `omits_repeats`, see
-    /// [`fleetcheck_model::Expander::expand_without_repeats`].
-    pub fn fire_rules(&mut self, expansion: &mut Expansion, omits_repeats: bool) {
+    /// [`fleetcheck_model::Expander::expand_without_repeats`], and for `numbers`, which needs that,
+    /// [`fleetcheck_model::Expander::expand_numbered_states`].
+    pub fn fire_rules(
+        &mut self,
+        expansion: &mut Expansion,
+        omits_repeats: bool,
+        numbers: Option<&[u64]>,
+    ) {
         self.add_firings(expansion, omits_repeats, |machine, expansion| {
             let ((context, batch), builder) =
                 (borrow_context!(machine), &mut machine.tables.builder);
@@ -313,6 +321,7 @@ impl Machine {
             })?;
             let successors = [&builder.kept, &builder.excluded];
             (machine.kind_checker).check_steps(context, batch, successors, expansion);
+            builder.derive_values(context, expansion)?;
             if context
                 .runner
                 .evaluator
@@ -320,7 +329,7 @@ impl Machine {
                 .get_layout()
                 .has_hidden_words()
             {
-                builder.sort_successors(batch);
+                builder.sort_successors(context.layout, batch, numbers, expansion);
             }
             Ok(())
         });
@@ -331,7 +340,7 @@ impl Machine {
         let (previous_count, mut expansion) = (self.long_successor_count, Expansion::default());
         expansion.reset(state.len());
         self.load_states(state);
-        self.fire_rules(&mut expansion, false);
+        self.fire_rules(&mut expansion, false, None);
         self.long_successor_count > previous_count
     }
 
@@ -347,6 +356,7 @@ impl Machine {
             expansion.pruned.truncate(lengths.0);
             expansion.failures.truncate(lengths.1);
             expansion.skipped_counts.clear();
+            expansion.moving_sources.clear();
             (machine.tables.builder)
                 .begin_expansion(machine.converter.layout.word_count, omits_repeats);
             machine.tables.effects.discard_temporary_effects();
@@ -357,7 +367,7 @@ impl Machine {
 
     fn encode_successors(&mut self, expansion: &mut Expansion) -> Result<(), Halt> {
         let (context, _) = borrow_context!(self);
-        self.tables.builder.finish_expansion(context, expansion)?;
+        self.tables.builder.report_omissions(expansion);
         let (kept, rows) = self.tables.builder.kept.get_suffix(0);
         if kept.is_empty() {
             return Ok(());

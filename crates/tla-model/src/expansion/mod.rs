@@ -1,6 +1,7 @@
 //! Expands batches of encoded states on one thread, for the flat search.
 
 mod converter;
+mod duplicates;
 mod images;
 mod labels;
 pub mod machine;

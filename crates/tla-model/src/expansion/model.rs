@@ -228,11 +228,17 @@ impl TlaExpander {
         }
     }
 
-    fn expand_batch(&mut self, states: &[u64], expansion: &mut Expansion, omits_repeats: bool) {
+    fn expand_batch(
+        &mut self,
+        states: &[u64],
+        expansion: &mut Expansion,
+        omits_repeats: bool,
+        numbers: Option<&[u64]>,
+    ) {
         self.run_evaluation(0, |machine| {
             expansion.reset(machine.get_codec().layout.word_count);
             machine.load_states(states);
-            machine.fire_rules(expansion, omits_repeats);
+            machine.fire_rules(expansion, omits_repeats, numbers);
             expansion.failures.len()
         });
         self.update_profile(states);
@@ -309,7 +315,7 @@ impl Expander for TlaExpander {
         _covers: &mut [u8],
     ) {
         assert!(selected.is_none(), "only native code has stubborn sets");
-        self.expand_batch(states, expansion, false);
+        self.expand_batch(states, expansion, false, None);
     }
 
     fn expand_without_repeats(
@@ -318,7 +324,22 @@ impl Expander for TlaExpander {
         expansion: &mut Expansion,
         _covers: &mut [u8],
     ) {
-        self.expand_batch(states, expansion, true);
+        self.expand_batch(states, expansion, true, None);
+    }
+
+    fn expand_numbered_states(
+        &mut self,
+        states: &[u64],
+        numbers: &[u64],
+        expansion: &mut Expansion,
+        _covers: &mut [u8],
+    ) {
+        self.expand_batch(states, expansion, true, Some(numbers));
+        // Each state with a successor that does not fit the layout has that failure, whatever its batch.
+        if !expansion.failures.is_empty() {
+            self.expand_batch(states, expansion, true, None);
+            expansion.index_successors(numbers.len());
+        }
     }
 
     fn fire_first_rule(

@@ -3,6 +3,7 @@
 use fleetcheck_flat::{run_vectorized, specialize_constant};
 use fleetcheck_model::{Expansion, FailureId, Transition};
 
+use super::duplicates::KeyFilter;
 use crate::buffer::reserve_buffer;
 use crate::fault::{Fallible, Fault};
 use crate::tables::RowBatch;
@@ -104,33 +105,58 @@ impl Successors {
         (self.count, rejected.count) = (start + count, rejected.count - count);
     }
 
-    /// Orders the successors by their source, and keeps the order of those of one. The buffers of `spare`
-    /// and `positions` are overwritten.
+    /// Overwrites `order` with the indexes of the successors, by the position of their source in `sources`, and keeps the
+    /// order of those of one. Overwrites `counts` with the successors of each source, and `indexes` with the index of each
+    /// successor among those.
     pub fn sort_by_source(
-        &mut self,
-        source_count: usize,
-        spare: &mut Self,
-        positions: &mut Vec<u32>,
+        &self,
+        sources: &[u32],
+        counts: &mut Vec<u32>,
+        indexes: &mut Vec<u32>,
+        order: &mut Vec<u32>,
     ) {
-        (spare.count, spare.stride) = (self.count, self.stride);
+        let transitions = &self.transitions[..self.count];
+        counts.clear();
+        counts.resize(sources.len(), 0);
+        indexes.clear();
+        indexes.extend(transitions.iter().map(|transition| {
+            counts[transition.source as usize] += 1;
+            counts[transition.source as usize] - 1
+        }));
+        let mut starts = vec![0; sources.len()];
+        sources.iter().fold(0, |start, &source| {
+            starts[source as usize] = start;
+            start + counts[source as usize]
+        });
+        order.resize(transitions.len(), 0);
+        for ((transition, index), position) in transitions.iter().zip(&*indexes).zip(0..) {
+            order[(starts[transition.source as usize] + index) as usize] = position;
+        }
+    }
 
-        let (stride, (transitions, rows)) = (self.stride, self.get_suffix(0));
-        positions.clear();
-        positions.resize(source_count, 0);
-        (transitions.iter()).for_each(|transition| positions[transition.source as usize] += 1);
-        (positions.iter_mut()).fold(0, |start, position| {
-            start + std::mem::replace(position, start)
-        });
-        let (sorted_transitions, sorted_rows) = spare.get_suffix(0);
-        specialize_constant!(stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 => {
-            let stride = if STRIDE == 0 { stride } else { STRIDE };
-            for (transition, row) in transitions.iter().zip(rows.chunks_exact(stride)) {
-                let position = &mut positions[transition.source as usize];
-                sorted_transitions[*position as usize] = *transition;
-                sorted_rows[*position as usize * stride..][..stride].copy_from_slice(row);
-                *position += 1;
-            }
-        });
+    /// Keeps the successors with the indexes `order`, in that order. With a `filter`, it removes from both those that
+    /// repeat an earlier key. The buffers of `spare` are overwritten.
+    pub fn select_rows(
+        &mut self,
+        order: &mut Vec<u32>,
+        filter: Option<(&mut KeyFilter, &[u64])>,
+        spare: &mut Self,
+    ) {
+        (spare.count, spare.stride) = (order.len(), self.stride);
+        let (batch, (transitions, rows)) = (self.get_batch(0), spare.get_suffix(0));
+        match filter {
+            Some((filter, key_mask)) => filter.filter_rows(batch, key_mask, order, rows),
+            None => specialize_constant!(batch.stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 => {
+                let stride = if STRIDE == 0 { batch.stride } else { STRIDE };
+                for (row, &index) in rows.chunks_exact_mut(stride).zip(&*order) {
+                    row.copy_from_slice(&batch.words[index as usize * stride..][..stride]);
+                }
+            }),
+        }
+        for (transition, &index) in transitions.iter_mut().zip(&*order) {
+            *transition = self.transitions[index as usize];
+        }
+        spare.count = order.len();
         std::mem::swap(self, spare);
     }
 

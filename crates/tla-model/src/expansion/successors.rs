@@ -2,10 +2,12 @@
 
 use fleetcheck_model::{Expansion, FailureId, Transition};
 
+use super::duplicates::{KeyFilter, RecentRows};
 use super::successor_list::Successors;
 use crate::fault::{Fallible, Fault};
-use crate::layout::Halt;
+use crate::layout::{Halt, RowLayout};
 use crate::memo::UpdateCache;
+use crate::planted::PlantedFault;
 use crate::tables::{Firing, RowBatch, RowOrigin, TableContext, TaskKind, TaskTables};
 use crate::tasks::Tasks;
 
@@ -28,7 +30,12 @@ pub struct SuccessorBuilder {
     /// By rule.
     omitted_counts: Vec<u32>,
     changed_bits: Vec<u64>,
-    positions: Vec<u32>,
+    /// Excluded successors in which the invariants hold.
+    checked_rows: RecentRows,
+    key_filter: KeyFilter,
+    sources: Vec<u32>,
+    order: Vec<u32>,
+    indexes: Vec<u32>,
     results: Vec<Fallible<bool>>,
     pairs: Vec<u64>,
 }
@@ -52,7 +59,11 @@ impl SuccessorBuilder {
             omits_repeats: false,
             omitted_counts: vec![0; tasks.rules.len()],
             changed_bits: Vec::new(),
-            positions: Vec::new(),
+            checked_rows: RecentRows::default(),
+            key_filter: KeyFilter::default(),
+            sources: Vec::new(),
+            order: Vec::new(),
+            indexes: Vec::new(),
             results: Vec::new(),
             pairs: Vec::new(),
         }
@@ -104,8 +115,7 @@ impl SuccessorBuilder {
         for successors in [&mut self.kept, &mut self.excluded] {
             (successors.count, successors.stride) = (0, stride);
         }
-        // An action constraint can fail on a step that changes nothing.
-        self.omits_repeats = omits_repeats && self.action_constraints.is_empty();
+        self.omits_repeats = omits_repeats;
         self.changed_bits.resize(stride, 0);
         if self.omits_repeats {
             self.omitted_counts.fill(0);
@@ -140,10 +150,11 @@ impl SuccessorBuilder {
         let faults =
             context.apply_firings(firings, sources, &mut self.update_cache, transitions, rows)?;
         kept.remove_faults(start, &faults, expansion);
+        // An action constraint can fail on a step that changes nothing.
         kept.compare_with_sources(
             start,
             sources,
-            self.omits_repeats,
+            self.omits_repeats && !has_action_constraints,
             &mut self.changed_bits,
             &mut self.omitted_counts,
         );
@@ -175,6 +186,16 @@ impl SuccessorBuilder {
             ) {
                 kept.filter_rows(start, results, excluded, expansion);
             }
+            if self.omits_repeats {
+                let changed_bits = &mut self.changed_bits.clone();
+                kept.compare_with_sources(
+                    start,
+                    sources,
+                    true,
+                    changed_bits,
+                    &mut self.omitted_counts,
+                );
+            }
         }
         if !self.view_checks.is_empty()
             && !(self.view_checks).test_predicates(
@@ -194,14 +215,23 @@ impl SuccessorBuilder {
             get_origin(self.has_tested_invariants),
             &excluded.transitions[first_excluded..excluded.count],
         );
-        if (self.invariants).test_predicates(
-            context,
-            excluded.get_batch(first_excluded),
-            origin,
-            results,
-        ) {
+        let batch = excluded.get_batch(first_excluded);
+        let is_filtered = self.checked_rows.policy.should_filter(transitions.len());
+        let new_rows = match is_filtered {
+            true => self.checked_rows.insert_rows(batch, &mut self.pairs),
+            false => batch,
+        };
+        if new_rows.words.is_empty()
+            || (self.invariants).test_predicates(context, new_rows, origin, results)
+        {
             expansion.pruned.extend_from_slice(transitions);
             return Ok(());
+        }
+        if is_filtered {
+            (self.invariants).test_predicates(context, batch, origin, results);
+            if !PlantedFault::KeptViolation.is_planted() {
+                self.checked_rows.clear();
+            }
         }
         for (&transition, result) in transitions.iter().zip(&*results) {
             match result.and_then(|holds| holds.then_some(()).ok_or(Fault::Refuted)) {
@@ -212,25 +242,60 @@ impl SuccessorBuilder {
         Ok(())
     }
 
-    /// Puts `kept` in the order of a sequential search, in which the first of equal successors stays.
-    pub fn sort_successors(&mut self, sources: RowBatch) {
+    /// Puts `kept` in the order of a sequential search, in which the first of equal successors stays. For the `numbers` of
+    /// the sources, see [`fleetcheck_model::Expander::expand_numbered_states`].
+    pub fn sort_successors(
+        &mut self,
+        layout: &RowLayout,
+        sources: RowBatch,
+        numbers: Option<&[u64]>,
+        expansion: &mut Expansion,
+    ) {
+        self.sources.clear();
+        self.sources.extend(0..sources.count_rows() as u32);
+        if let Some(numbers) = numbers.filter(|_| !PlantedFault::IgnoredNumber.is_planted()) {
+            self.sources
+                .sort_unstable_by_key(|&source| numbers[source as usize]);
+        }
         (self.kept).sort_by_source(
-            sources.count_rows(),
-            &mut self.excluded,
-            &mut self.positions,
+            &self.sources,
+            &mut expansion.successor_counts,
+            &mut self.indexes,
+            &mut self.order,
         );
+        let is_filtered =
+            numbers.is_some() && self.key_filter.policy.should_filter(self.kept.count);
+        if is_filtered {
+            (self.kept.transitions[..self.kept.count].iter())
+                .for_each(|it| self.omitted_counts[it.rule as usize] += 1);
+        }
+        let filter = is_filtered.then_some((&mut self.key_filter, &layout.key_mask[..]));
+        (self.kept).select_rows(&mut self.order, filter, &mut self.excluded);
+        if is_filtered {
+            (self.kept.transitions[..self.kept.count].iter())
+                .for_each(|it| self.omitted_counts[it.rule as usize] -= 1);
+            let counts = &expansion.successor_counts;
+            (expansion.moving_sources)
+                .extend(self.sources.iter().filter(|&&it| counts[it as usize] > 0));
+        }
+        expansion.successor_indexes.clear();
+        (expansion.successor_indexes)
+            .extend(self.order.iter().map(|&it| self.indexes[it as usize]));
     }
 
-    /// Updates the derived variables of `kept`, and reports the omitted successors.
-    pub fn finish_expansion(
-        &mut self,
-        context: &mut TableContext,
-        expansion: &mut Expansion,
-    ) -> Result<(), Halt> {
+    pub fn report_omissions(&self, expansion: &mut Expansion) {
         if self.omits_repeats {
             let counts = self.omitted_counts.iter().copied().enumerate();
             (expansion.skipped_counts).extend(counts.filter(|&(_, count)| count > 0));
         }
+    }
+
+    /// Updates the derived variables of `kept`.
+    pub fn derive_values(
+        &mut self,
+        context: &mut TableContext,
+        expansion: &mut Expansion,
+    ) -> Result<(), Halt> {
         if self.derivations.is_empty() || self.kept.count == 0 {
             return Ok(());
         }

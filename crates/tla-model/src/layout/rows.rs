@@ -104,6 +104,10 @@ pub struct RowLayout {
     /// The inverse of `state_words`.
     pub row_words: Vec<u32>,
     pub word_count: usize,
+    /// The bits of a row that the key of its state depends on.
+    pub key_mask: Vec<u64>,
+    /// By bit of a row, its slot, and the bits of the slot that are adjacent to it.
+    pub bit_slots: Vec<(u32, u64)>,
 }
 
 impl RowLayout {
@@ -144,7 +148,19 @@ impl RowLayout {
                 dictionary: slot.dictionary as u32,
             });
         }
+        let mut bit_slots = vec![(0, 0); bit_index.next_multiple_of(64) as usize];
+        for (slot, index) in slots.iter().zip(0..) {
+            for bits in [slot.bits, slot.extension] {
+                bit_slots[(64 * bits.word + bits.shift) as usize..][..bits.width as usize]
+                    .fill((index, bits.get_mask()));
+            }
+        }
+        let mut key_mask = vec![0; bit_slots.len() / 64];
+        (slots[layout.segments[0].slots.clone()].iter())
+            .for_each(|slot| slot.add_to_mask(&mut key_mask));
         Self {
+            key_mask,
+            bit_slots,
             slots,
             extended_slots,
             state_words,

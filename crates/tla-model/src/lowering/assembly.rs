@@ -62,7 +62,7 @@ impl Assembly {
         let miss_window = options.get_miss_window().unwrap_or(DEFAULT_MISS_WINDOW);
         let canonicalizer = (!system.group.is_trivial()).then(|| {
             let feature = "a SYMMETRY group of this order on states of this size";
-            Canonicalizer::new(codec, &system.group, miss_window)
+            Canonicalizer::new(codec, &system.group)
                 .ok_or_else(|| Diagnostic::unsupported(None, feature))
         });
         let mut digest = Digest::new(specification, codec);

@@ -1,137 +1,154 @@
 //! Applies permutations to rows.
 //!
-//! The image of a row is the union of the images of its *chunks*, which are runs of slots. A table per
-//! chunk maps a permutation and the chunk's bits to the bits of that image.
+//! A permutation first moves the bits of the slots, and then replaces the codes whose values it changes. Both work on
+//! the columns of a *tile* of rows. Each [factor](super::factors) is a fixed list of masked rotations, which vector instructions
+//! apply to the rows whose permutation has it. The flags of large sets move one by one instead, since few are set.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use fleetcheck_flat::{prefetch_element, specialize_constant};
+use fleetcheck_flat::run_vectorized;
+use itertools::Itertools;
 
+use super::code_images::CodeImages;
+use super::factors::Factor;
 use super::maps::PermutationMaps;
-use crate::buffer::reserve_buffer;
-use crate::layout::{Halt, RowLayout, ValueCodec};
-use crate::tables::{Lookups, MaskedTable, RowBatch};
-use crate::value::functions::permute_value;
+use crate::layout::{Bits, FLAG_DICTIONARY, Halt, RowLayout, RowSlot, ValueCodec};
+use crate::planted::PlantedFault;
 
-/// A chunk begins with at most this many bits of a state.
-const MAX_CHUNK_WIDTH: u32 = 32;
+const TILE_LENGTH: usize = 32;
+/// If the group moves more flags, they move one by one.
+const MAX_DENSE_FLAG_COUNT: usize = 128;
 
-#[derive(Clone)]
-struct Chunk {
-    slots: Range<usize>,
-    /// The tag is the permutation, and the value is the start of a row in `images`.
-    table: MaskedTable,
-    /// The first row is unused.
-    images: Vec<u64>,
+/// One word of each row of a tile.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Column([u64; TILE_LENGTH]);
+
+/// The bits `mask` of the word `target` come from the word `source`, rotated to the left.
+#[derive(Clone, Copy)]
+struct Move {
+    target: u32,
+    source: u32,
+    rotation: u32,
+    mask: u64,
 }
 
-impl Chunk {
-    fn new(slots: Range<usize>, layout: &RowLayout) -> Self {
-        let mut mask = vec![0; layout.word_count];
-        (layout.slots[slots.clone()].iter()).for_each(|slot| slot.add_to_mask(&mut mask));
-        Self {
-            slots,
-            table: MaskedTable::new(&mask),
-            images: vec![0; layout.word_count],
-        }
-    }
-
-    /// The first part ends where the slots reach half of the bits.
-    fn split_slots(&self, layout: &RowLayout) -> [Self; 2] {
-        let get_width =
-            |slot: usize| layout.slots[slot].bits.width + layout.slots[slot].extension.width;
-        let (Range { start, end }, mut width) = (self.slots.clone(), 0);
-        let total: u32 = (start..end).map(get_width).sum();
-        let middle = (start + 1..end).find(|&slot| {
-            width += get_width(slot - 1);
-            2 * width + get_width(slot) >= total
-        });
-        let middle = middle.unwrap_or(end - 1);
-        [start..middle, middle..end].map(|slots| Self::new(slots, layout))
-    }
-}
-
-/// The images of codes and of chunks, which are computed on demand.
 #[derive(Clone)]
 pub struct Permuter {
     pub maps: Arc<PermutationMaps>,
-    /// From a permutation, a dictionary and a code to the image of the code, plus 1.
-    code_images: MaskedTable,
-    chunks: Vec<Chunk>,
-    /// A chunk with more entries is halved.
-    max_entry_count: usize,
-    /// The index and the permutation of each row of a batch that changes.
-    moved_rows: Vec<u32>,
-    permutations: Vec<u32>,
-    /// A copy of the batch.
-    sources: Vec<u64>,
-    lookups: Lookups,
+    pub code_images: CodeImages,
+    /// By factor, and then by target.
+    moves: Vec<Vec<Move>>,
+    /// The slots in whose dictionaries the group changes a value.
+    mapped_slots: Vec<RowSlot>,
+    /// The words that `moves` and `mapped_slots` use.
+    tile_words: Vec<usize>,
+    /// Each word that has flags which move one by one, with their mask.
+    sparse_words: Vec<(usize, u64)>,
+    /// By word of a row.
+    tile: Vec<Column>,
+    /// The new columns of one factor, each with its word.
+    new_columns: Vec<(usize, Column)>,
+    /// The entries of `sparse_words` with the flags of one row.
+    set_flags: Vec<(usize, u64)>,
 }
 
 impl Permuter {
-    pub fn new(maps: PermutationMaps, layout: &RowLayout, max_entry_count: usize) -> Self {
-        let (mut chunks, mut start, mut width) = (Vec::new(), 0, 0);
-        for (index, slot) in layout.slots.iter().enumerate() {
-            width += slot.bits.width;
-            if width > MAX_CHUNK_WIDTH {
-                chunks.push(Chunk::new(start..index, layout));
-                (start, width) = (index, slot.bits.width);
-            }
-        }
-        chunks.push(Chunk::new(start..layout.slots.len(), layout));
+    pub fn new(maps: PermutationMaps, codec: &ValueCodec) -> Self {
         Self {
+            code_images: CodeImages::new(&maps, codec),
             maps: maps.into(),
-            code_images: MaskedTable::new(&[u64::MAX]),
-            chunks,
-            max_entry_count,
-            moved_rows: Vec::new(),
-            sources: Vec::new(),
-            permutations: Vec::new(),
-            lookups: Lookups::default(),
+            moves: Vec::new(),
+            mapped_slots: Vec::new(),
+            tile_words: Vec::new(),
+            sparse_words: Vec::new(),
+            tile: Vec::new(),
+            new_columns: Vec::new(),
+            set_flags: Vec::new(),
         }
     }
 
     pub fn adopt_layout(&mut self, layout: &RowLayout) {
-        for chunk in &mut self.chunks {
-            *chunk = Chunk::new(chunk.slots.clone(), layout);
+        let maps = &*self.maps;
+        let moved_slots = (0..layout.slots.len()).filter(|&slot| maps.is_moved[slot]);
+        let (mut flags, mut slots): (Vec<_>, Vec<_>) = moved_slots
+            .partition(|&slot| layout.slots[slot].dictionary as usize == FLAG_DICTIONARY);
+        if flags.len() <= MAX_DENSE_FLAG_COUNT {
+            slots.append(&mut flags);
         }
+        let mut sparse_masks = BTreeMap::new();
+        for bits in flags.iter().map(|&slot| layout.slots[slot].bits) {
+            *sparse_masks.entry(bits.word as usize).or_default() |= bits.get_mask();
+        }
+        self.sparse_words = sparse_masks
+            .into_iter()
+            .filter(|_| !PlantedFault::UnmovedFlag.is_planted())
+            .collect();
+        self.set_flags.clone_from(&self.sparse_words);
+        let list_moves = |factor: &Factor| {
+            let mut masks = BTreeMap::<_, u64>::new();
+            for &slot in &slots {
+                let [source, target] = [slot, maps.list[factor.permutation].targets[slot] as usize]
+                    .map(|it| layout.slots[it]);
+                let pairs = [
+                    (source.bits, target.bits),
+                    (source.extension, target.extension),
+                ];
+                let count = 2 - usize::from(PlantedFault::UnmovedExtension.is_planted());
+                for (source, target) in pairs[..count].iter().filter(|it| it.0 != it.1) {
+                    *masks
+                        .entry((
+                            target.word,
+                            source.word,
+                            target.shift.wrapping_sub(source.shift) % 64,
+                        ))
+                        .or_default() |= target.get_mask();
+                }
+            }
+            Vec::from_iter(
+                masks
+                    .into_iter()
+                    .map(|((target, source, rotation), mask)| Move {
+                        target,
+                        source,
+                        rotation,
+                        mask,
+                    }),
+            )
+        };
+        self.moves = maps.factors.iter().map(list_moves).collect();
+        self.tile = vec![Column::default(); layout.word_count];
+        self.new_columns = vec![Default::default(); layout.word_count];
+        self.select_mapped_slots(layout);
+    }
+
+    fn select_mapped_slots(&mut self, layout: &RowLayout) {
+        self.mapped_slots.clone_from(&layout.slots);
+        (self.mapped_slots).retain(|slot| self.code_images.is_moved(slot.dictionary));
+        let mapped_words = self
+            .mapped_slots
+            .iter()
+            .flat_map(|it| [it.bits.word, it.extension.word]);
+        let words = (self.moves.iter().flatten().map(|it| it.target)).chain(mapped_words);
+        self.tile_words = words.map(|word| word as usize).sorted().dedup().collect();
+    }
+
+    /// Must precede the use of rows that may have new codes.
+    pub fn check_new_codes(&mut self, layout: &RowLayout, codec: &mut ValueCodec) {
+        if self.code_images.check_new_codes(&self.maps, codec) {
+            self.select_mapped_slots(layout);
+        }
+    }
+
+    pub fn count_mapped_slots(&self) -> usize {
+        self.mapped_slots.len()
     }
 
     pub fn count_bytes(&self) -> usize {
-        let count_bytes = |chunk: &Chunk| chunk.table.count_bytes() + 8 * chunk.images.len();
         self.code_images.count_bytes()
-            + self.lookups.count_bytes()
-            + 8 * (self.sources.capacity() + self.moved_rows.len())
-            + self.chunks.iter().map(count_bytes).sum::<usize>()
-    }
-
-    #[inline]
-    pub fn permute_code(
-        &mut self,
-        codec: &mut ValueCodec,
-        permutation: u32,
-        dictionary: u32,
-        code: u32,
-    ) -> u32 {
-        let size = codec.dictionaries[dictionary as usize].size;
-        if permutation == 0 || code < size && self.maps.is_fixed[dictionary as usize] {
-            return code;
-        }
-        let key = [u64::from(dictionary) << 32 | u64::from(code)];
-        (self
-            .code_images
-            .find_value(permutation, &key)
-            .checked_sub(1))
-        .unwrap_or_else(|| {
-            let value = codec.dictionaries[dictionary as usize].get_value(code);
-            let mapping = self.maps.list[permutation as usize].permutation;
-            let image = permute_value(&mut codec.store, mapping, value);
-            let image = (codec.intern_value(dictionary as usize, image))
-                .expect("the dictionary is closed under the group");
-            self.code_images.insert_value(permutation, &key, image + 1);
-            image
-        })
+            + size_of_val(&self.tile[..])
+            + size_of_val(&self.new_columns[..])
     }
 
     /// Applies to each of `rows` its entry of `permutations`.
@@ -142,127 +159,153 @@ impl Permuter {
         permutations: &[u32],
         rows: &mut [u64],
     ) -> Result<(), Halt> {
-        let (stride, mut count) = (layout.word_count, 0);
-        let moved_rows = reserve_buffer(&mut self.moved_rows, permutations.len());
-        let tags = reserve_buffer(&mut self.permutations, permutations.len());
-        for (&permutation, row) in permutations.iter().zip(0..) {
-            (moved_rows[count], tags[count]) = (row, permutation);
-            count += usize::from(permutation != 0);
-        }
-        if count == 0 {
+        if permutations.iter().all(|&permutation| permutation == 0) {
             return Ok(());
         }
-        rows.clone_into(&mut self.sources);
-        self.lookups.begin_batch();
-        let mut index = 0;
-        let used_bits = RowBatch {
-            words: rows,
-            stride,
-        }
-        .unite_rows();
-        while let Some(chunk) = self.chunks.get(index) {
-            // The first chunk also clears the rows.
-            if index > 0
-                && !chunk.table.intersects_mask(&used_bits)
-                && self.maps.keeps_codes(layout, chunk.slots.clone())
-            {
-                index += 1;
-                continue;
-            }
-            if chunk.slots.len() > 1 && chunk.table.count_entries() > self.max_entry_count {
-                let parts = chunk.split_slots(layout);
-
-                self.chunks.splice(index..=index, parts);
-            }
-            self.find_images(layout, codec, index, count)?;
-            let (images, kept_bits) = (
-                &self.chunks[index].images[..],
-                if index == 0 { 0 } else { u64::MAX },
-            );
-            specialize_constant!(stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 => {
-                let stride = if STRIDE == 0 { stride } else { STRIDE };
-                for (&row, &start) in self.moved_rows[..count].iter().zip(&self.lookups.values) {
-                    let row = &mut rows[row as usize * stride..][..stride];
-                    let image = &images[start as usize..][..stride];
-                    (row.iter_mut().zip(image)).for_each(|(word, bits)| *word = *word & kept_bits | bits);
+        self.check_new_codes(layout, codec);
+        let stride = layout.word_count;
+        run_vectorized(
+            #[inline(always)]
+            || {
+                for (rows, permutations) in rows
+                    .chunks_mut(TILE_LENGTH * stride)
+                    .zip(permutations.chunks(TILE_LENGTH))
+                {
+                    for &word in &self.tile_words {
+                        assert!(word < stride);
+                        for (value, row) in
+                            self.tile[word].0.iter_mut().zip(rows.chunks_exact(stride))
+                        {
+                            *value = row[word];
+                        }
+                    }
+                    self.move_columns(permutations);
+                    for index in 0..self.mapped_slots.len() {
+                        self.map_codes(codec, self.mapped_slots[index], permutations)?;
+                    }
+                    for &word in &self.tile_words {
+                        assert!(word < stride);
+                        for (&value, row) in
+                            self.tile[word].0.iter().zip(rows.chunks_exact_mut(stride))
+                        {
+                            row[word] = value;
+                        }
+                    }
+                    if !self.sparse_words.is_empty() {
+                        for (row, &permutation) in rows.chunks_exact_mut(stride).zip(permutations) {
+                            self.move_flags(layout, permutation, row);
+                        }
+                    }
                 }
-            });
-            index += 1;
-        }
-        Ok(())
+                Ok(())
+            },
+        )
     }
 
-    /// Overwrites `lookups.values` with those of chunk `index` in the first `count` moved rows.
-    fn find_images(
+    #[inline(always)]
+    fn move_columns(&mut self, permutations: &[u32]) {
+        let (mut codes, tile) = ([0; TILE_LENGTH], &mut self.tile[..]);
+        for (code, &permutation) in codes.iter_mut().zip(permutations) {
+            *code = self.maps.factor_codes[permutation as usize];
+        }
+        for (factor, moves) in self.maps.factors.iter().zip(&self.moves) {
+            let mut selected = [0; TILE_LENGTH];
+            for row in 0..TILE_LENGTH {
+                selected[row] = u64::from(codes[row] & factor.mask == factor.digit).wrapping_neg();
+            }
+            let mut count = 0;
+            for moves in moves.chunk_by(|left, right| left.target == right.target) {
+                let old = &tile[moves[0].target as usize].0;
+                let mut changes = [0; TILE_LENGTH];
+                for &Move {
+                    source,
+                    rotation,
+                    mask,
+                    ..
+                } in moves
+                {
+                    let source = &tile[source as usize].0;
+                    for row in 0..TILE_LENGTH {
+                        changes[row] |= (source[row].rotate_left(rotation) ^ old[row]) & mask;
+                    }
+                }
+                let (word, Column(new)) = &mut self.new_columns[count];
+                for row in 0..TILE_LENGTH {
+                    new[row] = old[row] ^ changes[row] & selected[row];
+                }
+                (*word, count) = (moves[0].target as usize, count + 1);
+            }
+            for (word, column) in &self.new_columns[..count] {
+                tile[*word] = *column;
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn map_codes(
         &mut self,
-        layout: &RowLayout,
         codec: &mut ValueCodec,
-        index: usize,
-        count: usize,
+        slot: RowSlot,
+        permutations: &[u32],
     ) -> Result<(), Halt> {
-        let chunk = &self.chunks[index];
-        let sources = RowBatch {
-            words: &self.sources,
-            stride: layout.word_count,
-        };
-        (chunk.table).guess_tagged_values(
-            sources,
-            &self.moved_rows[..count],
-            &self.permutations,
-            &mut self.lookups,
-        );
-        let mut position = 0;
-        loop {
-            let images = &self.chunks[index].images[..];
-            let values = self.lookups.values[position..count]
-                .iter()
-                .take_while(|&&start| start != 0);
-            for &start in values {
-                prefetch_element(images, start as usize);
-                position += 1;
-            }
-            if position == count {
-                return Ok(());
-            }
-            self.lookups.values[position] = self.find_image(layout, codec, index, position)?;
+        let ([mut codes, mut extensions], tile) = ([[0; TILE_LENGTH]; 2], &mut self.tile[..]);
+        read_column(tile, slot.bits, &mut codes);
+        read_column(tile, slot.extension, &mut extensions);
+        for row in 0..TILE_LENGTH {
+            codes[row] += extensions[row].saturating_sub(1);
         }
+        let (used_codes, padding) = codes.split_at_mut(permutations.len());
+        padding.fill(0);
+        (self.code_images).permute_codes(
+            (&self.maps, codec),
+            permutations,
+            slot.dictionary,
+            used_codes,
+        );
+        let mut used_bits = 0;
+        for row in 0..TILE_LENGTH {
+            extensions[row] = (codes[row] + 1).saturating_sub(slot.escape_code);
+            codes[row] = codes[row].min(slot.escape_code);
+            used_bits |= extensions[row] & u32::from(row < permutations.len()).wrapping_neg();
+        }
+        write_column(tile, slot.bits, &codes);
+        write_column(tile, slot.extension, &extensions);
+        (u64::from(used_bits) >> slot.extension.width == 0)
+            .then_some(())
+            .ok_or(Halt::Narrow)
     }
 
-    /// Returns the value of chunk `index` in the moved row at `position`.
-    #[inline(never)]
-    fn find_image(
-        &mut self,
-        layout: &RowLayout,
-        codec: &mut ValueCodec,
-        index: usize,
-        position: usize,
-    ) -> Result<u32, Halt> {
-        let (permutation, stride) = (self.permutations[position], layout.word_count);
-        let start = self.moved_rows[position] as usize * stride;
-        let (chunk, words) = (&self.chunks[index], start..start + stride);
-        if let value @ 1.. = chunk
-            .table
-            .find_value(permutation, &self.sources[words.clone()])
-        {
-            return Ok(value);
+    #[inline(always)]
+    fn move_flags(&mut self, layout: &RowLayout, permutation: u32, row: &mut [u64]) {
+        let (targets, mut count) = (&self.maps.list[permutation as usize].targets[..], 0);
+        for &(word, mask) in &self.sparse_words {
+            self.set_flags[count] = (word, row[word] & mask);
+            count += usize::from(row[word] & mask != 0);
+            row[word] &= !mask;
         }
-        let mut image = smallvec::SmallVec::<[u64; 16]>::from_elem(0, stride);
-        for slot in chunk.slots.clone() {
-            let (source, target) = (
-                &layout.slots[slot],
-                self.maps.list[permutation as usize].targets[slot],
-            );
-            let code = source.get_code(&self.sources[words.clone()]);
-            let code = self.permute_code(codec, permutation, source.dictionary, code);
-            layout.slots[target as usize].set_code(&mut image, code)?;
+        for &(word, mut flags) in &self.set_flags[..count] {
+            while flags != 0 {
+                let (slot, _) = layout.bit_slots[64 * word + flags.trailing_zeros() as usize];
+                let target = layout.slots[targets[slot as usize] as usize].bits;
+                row[target.word as usize] |= 1 << target.shift;
+                flags &= flags - 1;
+            }
         }
-        let chunk = &mut self.chunks[index];
-        let value =
-            u32::try_from(chunk.images.len()).expect("the images of a chunk take under 32 GiB");
-        chunk.images.extend(image);
-        chunk
-            .table
-            .insert_value(permutation, &self.sources[words], value);
-        Ok(value)
+    }
+}
+
+#[inline(always)]
+fn read_column(tile: &[Column], bits: Bits, codes: &mut [u32; TILE_LENGTH]) {
+    let (Column(column), mask) = (&tile[bits.word as usize], bits.get_mask());
+    for row in 0..TILE_LENGTH {
+        codes[row] = ((column[row] & mask) >> bits.shift) as u32;
+    }
+}
+
+#[inline(always)]
+fn write_column(tile: &mut [Column], bits: Bits, codes: &[u32; TILE_LENGTH]) {
+    let (Column(column), mask) = (&mut tile[bits.word as usize], bits.get_mask());
+    for row in 0..TILE_LENGTH {
+        column[row] = column[row] & !mask | u64::from(codes[row]) << bits.shift & mask;
     }
 }

@@ -1,5 +1,7 @@
 //! Operators on functions and sequences.
 
+use smallvec::SmallVec;
+
 use super::{Kind, Store, Value, sets};
 use crate::fault::{Fallible, grow_stack};
 
@@ -18,36 +20,52 @@ pub fn merge_functions(store: &mut Store, left: Value, right: Value) -> Fallible
 }
 
 /// Replaces each model value in the domain of `permutation` by its image.
+#[inline]
 pub fn permute_value(store: &mut Store, permutation: Value, value: Value) -> Value {
-    let start = store.stack.len();
-    grow_stack(|| match store.get_kind(value) {
+    match store.get_kind(value) {
         Kind::Model => store.apply_function(permutation, value).unwrap_or(value),
-        Kind::Set => {
-            for index in 0..store.get_items(value).len() {
-                let image = permute_value(store, permutation, store.get_items(value)[index]);
-                store.stack.push(image);
-            }
-            store.finish_set(start)
-        }
-        Kind::Function => {
-            let domain = store.get_domain(value).expect("the value is a function");
-            let length = store.get_items(value).len();
-            // Permuting a key twice would take exponential time on nested keys.
-            let keys: smallvec::SmallVec<[Value; 8]> = (0..length)
-                .map(|index| permute_value(store, permutation, store.get_items(domain)[index]))
-                .collect();
-            store.stack.extend_from_slice(&keys);
-            let new_domain = store.finish_set(start);
-            store.stack.resize(start + length, Value::NONE);
-            for (index, key) in keys.into_iter().enumerate() {
-                let item = permute_value(store, permutation, store.get_items(value)[index]);
-                let new_index = store.find_element(new_domain, key);
-                store.stack[start + new_index.expect("the image has the key")] = item;
-            }
-            store.finish_function(new_domain, start)
-        }
+        Kind::Set | Kind::Function => (store.images.find_image(permutation.0, value.0).map(Value))
+            .unwrap_or_else(|| {
+                let image = grow_stack(|| permute_items(store, permutation, value));
+                store.images.insert_image(permutation.0, value.0, image.0);
+                image
+            }),
         Kind::Boolean | Kind::Integer | Kind::String => value,
-    })
+    }
+}
+
+#[inline(never)]
+fn permute_items(store: &mut Store, permutation: Value, value: Value) -> Value {
+    let (start, length) = (store.stack.len(), store.get_items(value).len());
+    for index in 0..length {
+        let image = permute_value(store, permutation, store.get_items(value)[index]);
+        store.stack.push(image);
+    }
+    let has_same_items = store.stack[start..] == *store.get_items(value);
+    let domain = store.get_domain(value).ok();
+    if let Some(domain) = domain.filter(|&it| !store.is_indexed(it)) {
+        // Permuting a key twice would take exponential time on nested keys.
+        let keys: SmallVec<[Value; 16]> = (0..length)
+            .map(|index| permute_value(store, permutation, store.get_items(domain)[index]))
+            .collect();
+        if keys[..] != *store.get_items(domain) {
+            let mut pairs: SmallVec<[_; 16]> =
+                keys.into_iter().zip(store.stack.drain(start..)).collect();
+            pairs.sort_unstable_by(|left, right| store.compare_values(left.0, right.0));
+            store.stack.extend(pairs.iter().map(|pair| pair.0));
+            let new_domain = store.finish_sorted_set(start);
+            store.stack.extend(pairs.iter().map(|pair| pair.1));
+            return store.finish_function(new_domain, start);
+        }
+    }
+    match domain {
+        _ if has_same_items => {
+            store.stack.truncate(start);
+            value
+        }
+        Some(domain) => store.finish_function(domain, start),
+        None => store.finish_set(start),
+    }
 }
 
 /// `key :> item @@ function`.

@@ -7,6 +7,7 @@ mod nesting;
 mod orbits;
 mod productions;
 mod regressions;
+mod symmetry;
 mod tables;
 
 use std::cell::RefCell;
@@ -428,7 +429,9 @@ fn compare_random_specifications(seeds: std::ops::Range<u64>) {
         is_failing
     });
     assert_eq!(failing_seeds.collect_vec(), [0; 0]);
-    println!("{coverage:?}");
+    let dropped_count = tables::DROPPED_COUNT.take();
+    println!("{coverage:?}, {dropped_count} dropped successors");
+    assert!(dropped_count > 1000, "{dropped_count}");
     assert!(coverage.refused_count <= max_refused_count, "{coverage:?}");
     assert!(
         coverage.widening_count > 0 && coverage.learned_count > 0,

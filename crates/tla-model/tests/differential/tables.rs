@@ -11,6 +11,11 @@ use crate::load_specification;
 
 const MAX_BATCH_LENGTH: usize = 40;
 
+thread_local! {
+    /// The successors that were dropped for one with a lesser origin.
+    pub static DROPPED_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 #[derive(Debug, Default, PartialEq)]
 struct Firings {
     /// Each with its rule.
@@ -84,6 +89,52 @@ fn compare_labels(model: &dyn Model, expander: &mut dyn Expander, states: &[Vec<
         })
 }
 
+/// Returns whether each key keeps its least origin, and each rule its count, if the `states` have random numbers.
+fn compare_origins(
+    model: &dyn Model,
+    expander: &mut dyn Expander,
+    states: &[Vec<u64>],
+    random: &mut fastrand::Rng,
+) -> bool {
+    let (description, mut expansion) = (model.get_description(), Expansion::default());
+    let Some(key_length) = description.key_word_count else {
+        return true;
+    };
+    let numbers = states.iter().map(|_| random.u64(..)).collect_vec();
+    let describe = |expansion: &Expansion| {
+        let successors = expansion.get_successors().chunks(description.word_count);
+        let steps = itertools::izip!(
+            expansion.get_transitions(),
+            &expansion.successor_indexes,
+            successors
+        );
+        let origins = steps.map(|(step, &index, state)| {
+            (
+                state[..key_length].to_vec(),
+                (numbers[step.source as usize], index, state.to_vec()),
+            )
+        });
+        let rules = expansion
+            .get_transitions()
+            .iter()
+            .map(|it| (it.rule as usize, 1));
+        let counts = rules.chain(expansion.skipped_counts.iter().copied());
+        let failures = expansion.failures.iter().copied().sorted().collect_vec();
+        (
+            origins.into_grouping_map().min(),
+            counts.into_grouping_map().sum(),
+            expansion.successor_counts.clone(),
+            failures,
+        )
+    };
+    expander.expand_without_repeats(&states.concat(), &mut expansion, &mut []);
+    expansion.index_successors(states.len());
+    let (expected, full_count) = (describe(&expansion), expansion.get_transitions().len());
+    expander.expand_numbered_states(&states.concat(), &numbers, &mut expansion, &mut []);
+    DROPPED_COUNT.set(DROPPED_COUNT.get() + full_count - expansion.get_transitions().len());
+    describe(&expansion) == expected
+}
+
 /// Returns whether the expanders agree on the first `state_count` states of a search.
 pub fn compare_tables(model: &Arc<dyn Model>, state_count: usize) -> bool {
     let description = model.get_description();
@@ -116,7 +167,10 @@ pub fn compare_tables(model: &Arc<dyn Model>, state_count: usize) -> bool {
                 .map(|(_, successor)| successor);
             pending.extend(successors.filter(|successor| known.insert(successor.clone())));
         }
-        if is_batch_safe != are_all_safe || !compare_labels(&**model, &mut *expander, &states) {
+        if is_batch_safe != are_all_safe
+            || !compare_origins(&**model, &mut *expander, &states, &mut random)
+            || !compare_labels(&**model, &mut *expander, &states)
+        {
             return false;
         }
     }
@@ -167,13 +221,25 @@ fn tables_agree_with_evaluation_on_message_sets() {
 }
 
 #[test]
-fn a_planted_stale_entry_and_a_planted_missing_read_are_caught() {
+fn planted_faults_in_tables_and_filters_are_caught() {
     for (fault, config) in [
         (PlantedFault::StaleEntry, MIXED),
         (PlantedFault::MissingRead, BOUNDED),
+        (
+            PlantedFault::IgnoredNumber,
+            &format!("{BOUNDED} SYMMETRY Symmetry"),
+        ),
     ] {
         PLANTED_FAULT.set(Some(fault));
         assert!(!compare_messages(config, None), "{fault:?}");
     }
     PLANTED_FAULT.set(None);
+}
+
+#[test]
+fn a_planted_unchecked_excluded_successor_is_caught_by_random_specifications() {
+    PLANTED_FAULT.set(Some(PlantedFault::KeptViolation));
+    let result = std::panic::catch_unwind(|| crate::compare_random_specifications(0..90));
+    PLANTED_FAULT.set(None);
+    assert!(result.is_err());
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use fleetcheck_flat::{AgreedParts, KeyBits, NewValues, Rows, StepSample, WireCodec};
 
+use super::evaluator::Annotations;
 use super::{BatchEvaluator, FlatContext, FlatSpace};
 use crate::error::RoundResult;
 use crate::search::distribution::{DistributionProposal, WireAgreement};
@@ -124,7 +125,8 @@ fn sample_steps(
         let indexes = steps.expanded_count..steps.expanded_count + batch.len() / word_count;
         steps.expanded_count = indexes.end;
         let tags = tags.map(|tags| &tags[indexes.clone()]);
-        evaluator.visit_tagged_states(batch, tags, visit, &mut ignored_findings)?;
+        let annotations = tags.map_or(Annotations::None, Annotations::Tags);
+        evaluator.visit_annotated_states(batch, annotations, visit, &mut ignored_findings)?;
         let expansion = &mut evaluator.batch.expansion;
         (space.compiled).canonicalize_states(expansion.get_successors_mut());
         let targets = expansion.get_successors().chunks_exact(word_count);

@@ -10,6 +10,16 @@ use crate::search::findings::{Findings, Priority};
 use crate::space::{CompiledProblem, Visit};
 use crate::{DeadlockMode, Reduction, ViolationKind};
 
+/// What the entries of a batch hold beside their states.
+#[derive(Clone, Copy)]
+pub enum Annotations<'a> {
+    None,
+    /// For edge-lean reduction.
+    Tags(&'a [u32]),
+    /// See [`Expander::expand_numbered_states`].
+    Numbers(&'a [u64]),
+}
+
 pub struct BatchEvaluator {
     compiled: Arc<CompiledProblem>,
     pub batch: BatchExpander,
@@ -49,15 +59,15 @@ impl BatchEvaluator {
         visit: Visit,
         findings: &mut Findings,
     ) -> RoundResult<&mut [u64]> {
-        self.visit_tagged_states(states, None, visit, findings)?;
+        self.visit_annotated_states(states, Annotations::None, visit, findings)?;
         Ok(self.batch.expansion.get_successors_mut())
     }
 
-    /// Like `visit_states`, with edge-lean reduction if there are `tags`. Overwrites `expansion`.
-    pub fn visit_tagged_states(
+    /// Like `visit_states`, for states with `annotations`. Overwrites `expansion`.
+    pub fn visit_annotated_states(
         &mut self,
         states: &[u64],
-        tags: Option<&[u32]>,
+        annotations: Annotations,
         visit: Visit,
         findings: &mut Findings,
     ) -> RoundResult {
@@ -77,15 +87,25 @@ impl BatchEvaluator {
             }
         }
         let covers = &mut findings.statistics.covers;
-        match tags {
+        match annotations {
             _ if !visit.is_expanded => self.batch.expansion.reset(self.word_count),
-            Some(tags) => (self.batch.expander).expand_tagged_states(
+            Annotations::Tags(tags) => (self.batch.expander).expand_tagged_states(
                 states,
                 tags,
                 &mut self.batch.expansion,
                 covers,
             ),
-            None => self.batch.fire_rules(states, self.firing, Some(covers)),
+            Annotations::Numbers(numbers) => {
+                let expansion = &mut self.batch.expansion;
+                (self.batch.expander).expand_numbered_states(states, numbers, expansion, covers);
+                let max_count = expansion
+                    .successor_counts
+                    .iter()
+                    .max()
+                    .map_or(0, |&it| it.into());
+                findings.max_successor_count = findings.max_successor_count.max(max_count);
+            }
+            Annotations::None => self.batch.fire_rules(states, self.firing, Some(covers)),
         }
         if visit.is_checked && visit.is_expanded {
             self.record_firings(states, findings);
@@ -210,6 +230,7 @@ fn select_stuck_states(
     let failures = expansion.failures.iter().map(|(transition, _)| transition);
     (expansion.pruned.iter().chain(failures))
         .for_each(|transition| can_move[transition.source as usize] = true);
+    (expansion.moving_sources.iter()).for_each(|&source| can_move[source as usize] = true);
     stuck.clear();
     for (state, _) in
         (states.chunks_exact(word_count).zip(can_move)).filter(|(_, can_move)| !**can_move)

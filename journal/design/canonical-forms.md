@@ -1,0 +1,59 @@
+# Canonical forms, orbit digests and repeated successors
+
+## The problem
+
+Under a `SYMMETRY`, about half of a run went into what surrounds the evaluation. Counters in the tables gave these lookups for each state of Neon `t3_l3`:
+
+| Lookups | For | Why so many |
+|--:|---|---|
+| 31 | Rules | |
+| 115 | Invariants | 9 successors of a state leave the constraint, and each is tested in 13 groups |
+| 20 | Stages of the canonical form | 5.4 successors, of which 1 is new |
+| 58 | Chunks of the permutation | 11 hashed tables, each with a row of 32 bytes in megabytes of images |
+| 12 | Terms of the digest | Each with its own tables, escapes and 14 multiplications: 1 µs in all |
+
+Times are processor seconds on one thread of a loaded machine, with link-time optimization. Equal runs differed by up to 1.4 times, so
+a gain is given as the samples of the changed functions. Without hardware counters, the instruction count of a loop predicted its time well: about 0.3 ns each.
+
+## Permuting a row
+
+| Option | Notebook, 144 permutations, in s |
+|---|---|
+| A table from a permutation and a run of slots to their image | About 2.5 of 15, and memory for each permutation |
+| For each row, a list of runs of bits, whose sources the permutation selects | 3.3. The guess was 2 cycles a run; bounds checks and three dependent loads made it 16 instructions. |
+| **Conditional swaps on the columns of 32 rows** | 1.2, after the filter below. It is mostly the images of codes. |
+
+A chain of stabilizers writes every permutation as a product of few fixed *factors*: 3 for three processes, and 12 for a group of 864.
+Slots that move by the same distance share one masked rotation, so a factor is a handful of vector instructions for 32 rows. Nothing is learned, so nothing misses.
+More than 128 flags are mostly 0, and move one by one. Values that hold permuted elements still need a table of their codes, which also stores the inverse.
+The store caches the images of parts, so a new set of known messages costs a lookup for each.
+
+**Soundness.** The canonical form is still the least image by the same order. Only the way to apply the chosen permutation has changed.
+
+## The digest
+
+Its value must stay that of the release: the sum over up to 64 markings of a power of the generator. The exponents of all markings are now one vector,
+cached for each part of a value, and a row's vector is that of the previous row with the differing slots replaced. A power takes four table entries and three
+multiplications instead of eight and seven, and its last product is not reduced. Neon `t3_l2` went from about 2 s to 0.95, and the tables of each marking are gone.
+
+Multiplying vectors of terms would avoid the powers. By counted instructions it wins only below seven changed slots, so it was not built.
+
+**Soundness.** The exponent is the same sum of the same hashes, in another grouping.
+
+## Repeated successors
+
+Neighbors in a level share most successors. The engine's filter could not drop them, because equal successors differ in their origins.
+The expander now gets the numbers of its states, sorts its rows by origin, and drops a row that has the key of an earlier one, *before* the canonical form and the
+encoding. Each successor keeps its index among all successors of its state. The engine's share of Neon `t3_l2` fell from 2.5 s to 1.15, and of Notebook from 4.4 to 1.9.
+
+**Soundness.** A level keeps the least origin of a key. A dropped successor has the key of one in the same batch with a lesser origin, so it could never have been kept,
+and both are sent or lost together. Indexes and counts are functions of the state, as a replay needs. A batch with a failure is expanded again without the filter.
+
+Successors outside the constraint go through a direct-mapped set of rows whose invariants are known to hold, which took the lookups of Neon `t3_l2` from 1.05 s to 0.65.
+It is emptied when a test fails. Both filters pause while fewer than an eighth of their rows repeat.
+
+## Tests
+
+Random specifications with 12 kinds of variables and 4 kinds of groups compare every successor with the interpreter, every key with those of renamed images, and the digest with
+the sum over all images without a symmetry. The general random specifications compare the least origin of every key under random numbers; 90 of them drop over 3,000 successors.
+Five planted faults are caught: an extension or a flag that stays, an ignored local code in the digest, ignored numbers, and a violating row that stays in the set.

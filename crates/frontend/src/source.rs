@@ -16,6 +16,14 @@ pub struct SourceFile {
     pub text: String,
 }
 
+impl SourceFile {
+    /// Whether the name has the extension of a TLA+ module.
+    pub fn is_module(&self) -> bool {
+        (std::path::Path::new(&self.name).extension())
+            .is_some_and(|it| it.eq_ignore_ascii_case("tla"))
+    }
+}
+
 /// The environment variables that a model names, with their values if they are set.
 pub type Environment = BTreeMap<String, Option<String>>;
 
@@ -35,7 +43,7 @@ pub struct Sources<'a> {
     pub text: &'a str,
     /// The configuration file of a TLA+ specification.
     pub config: Option<&'a SourceFile>,
-    /// The files that the main file imports, directly or not.
+    /// The files that the main file imports, directly or not, and then those that it reads as data.
     pub modules: &'a [SourceFile],
     /// The `--const` overrides, as source text.
     pub constants: &'a BTreeMap<String, String>,

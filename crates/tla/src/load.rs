@@ -19,6 +19,7 @@ use crate::config::{
     Config, Override, Replacement, normalize_booleans, parse_config, parse_constant,
 };
 use crate::constants::disambiguate_constants;
+use crate::data_files::{DataReader, OPERATOR_SUFFIX, bind_data_files};
 use crate::environment::{bind_environment, collect_environment_names};
 use crate::field_names::check_field_names;
 use crate::level_rules::check_levels;
@@ -78,6 +79,8 @@ pub struct Inputs {
     pub witness: Option<String>,
     pub environment: Environment,
     pub java_operators: Vec<JavaOperator>,
+    /// The files for `JsonDeserialize`, with the names that the specification gives them.
+    pub data_files: Vec<SourceFile>,
 }
 
 /// Does not evaluate assumptions.
@@ -137,6 +140,37 @@ pub fn list_environment_names(
     })
 }
 
+/// Returns the files that `sources` take as data, which `read_file` reads.
+pub fn collect_data_files(
+    sources: &Sources,
+    read_file: &mut DataReader,
+    stop: &CancellationToken,
+) -> std::result::Result<Vec<SourceFile>, TlaError> {
+    let mut texts = sources
+        .modules
+        .iter()
+        .map(|it| it.text.as_str())
+        .chain([sources.text]);
+    if !texts.any(|it| it.contains(OPERATOR_SUFFIX)) {
+        return Ok(Vec::new());
+    }
+    read_sources(sources, |specification, inputs, find_module| {
+        let (_, formulas) = resolve_specification(specification, inputs, find_module)?;
+        bind_environment(specification, &inputs.environment);
+        let mut files = Vec::<SourceFile>::new();
+        let read_once = &mut |name: &str| match files.iter().find(|it| it.name == name) {
+            Some(file) => Ok(file.text.clone()),
+            None => read_file(name).inspect(|text| {
+                files.push(SourceFile {
+                    name: name.to_owned(),
+                    text: text.clone(),
+                })
+            }),
+        };
+        bind_data_files(specification, &formulas, read_once, stop).map(|()| files)
+    })
+}
+
 /// Returns the text of `source` with the current translation of its PlusCal algorithm. `options` are those
 /// of `PlusCal options`, and precede the file's.
 pub fn translate_source(
@@ -174,6 +208,12 @@ fn read_sources<T>(
         witness: sources.witness.map(str::to_owned),
         environment: sources.environment.clone(),
         java_operators: sources.java_operators.to_vec(),
+        data_files: sources
+            .modules
+            .iter()
+            .filter(|it| !it.is_module())
+            .cloned()
+            .collect(),
     };
     let find_module = &mut |name: &str| {
         let has_name = |file: &&SourceFile| {
@@ -181,7 +221,12 @@ fn read_sources<T>(
                 .file_stem()
                 .is_some_and(|it| it == name)
         };
-        Ok(sources.modules.iter().find(has_name).cloned())
+        Ok(sources
+            .modules
+            .iter()
+            .filter(|it| it.is_module())
+            .find(has_name)
+            .cloned())
     };
     read_files(vec![root, config], |specification| {
         read(specification, &inputs, find_module)
@@ -309,6 +354,12 @@ fn fill_specification(
 ) -> Result<Specification> {
     let (config, mut formulas) = resolve_specification(specification, inputs, find_module)?;
     bind_environment(specification, &inputs.environment);
+    let find_file = &mut |name: &str| {
+        let file = inputs.data_files.iter().find(|it| it.name == name);
+        file.map(|it| it.text.clone())
+            .ok_or_else(|| "it is no input of this run".to_owned())
+    };
+    bind_data_files(specification, &formulas, find_file, stop)?;
     simplify_definitions(specification, &mut formulas);
     check_constants(specification)?;
     let has_level = declare_level(specification, &config, &formulas);

@@ -83,9 +83,12 @@ impl Session<'_> {
             outputs.map(AsRef::as_ref),
             &list_model_paths(&spec).collect_vec(),
         )?;
-        let file_names = [&spec.file_name]
-            .into_iter()
-            .chain(spec.modules.iter().map(|it| &it.name));
+        let file_names = [&spec.file_name].into_iter().chain(
+            spec.modules
+                .iter()
+                .filter(|it| it.is_module())
+                .map(|it| &it.name),
+        );
         printer.print_parser_output(&format_parser_output(file_names.map(String::as_str), None))?;
         self.execute_runs(spec, &stop)
     }

@@ -131,3 +131,97 @@ fn a_run_with_another_environment_has_another_identity() {
     assert!(!first.is_same_request(&second));
     assert_ne!(first.compute_identity("1"), second.compute_identity("1"));
 }
+
+const LOG_CHECKER: &str = r#"---- MODULE Main ----
+EXTENDS Integers, Sequences, Json, IOUtils, TLC
+VARIABLES index, total
+Log == ndJsonDeserialize(IF "LOG" \in DOMAIN IOEnv THEN IOEnv.LOG ELSE "Main.ndjson")
+Unused == JsonDeserialize("missing.json")
+Init == index = 1 /\ total = 0
+Next == index <= Len(Log) /\ index' = index + 1 /\ total' = total + Log[index].amount
+IsCovered == total >= 0
+===="#;
+
+fn create_log_sandbox(log: &str) -> Sandbox {
+    let sandbox = Sandbox::new("");
+    sandbox.write_file("Main.tla", LOG_CHECKER);
+    sandbox.write_file(
+        "Main.cfg",
+        "INIT Init NEXT Next INVARIANT IsCovered CHECK_DEADLOCK FALSE",
+    );
+    sandbox.write_file("Main.ndjson", log);
+    sandbox
+}
+
+#[test]
+fn a_json_file_is_an_input_of_the_run() {
+    let sandbox = create_log_sandbox("\u{feff}{\"amount\": 2}\r\n\r\n{\"amount\": -1.0}\r\n");
+    let result = sandbox
+        .run_command("check Main.tla --json --local-cluster 2", 0)
+        .parse_json();
+    assert_eq!(result["states"], 3);
+    assert!(result["source_hashes"].to_string().contains("Main.ndjson"));
+    sandbox.run_command("check Main.tla --schedule-out Main.ndjson", 2);
+
+    sandbox.write_file("other.ndjson", "{\"amount\": -1}");
+    let mut command = sandbox.create_command("check Main.tla");
+    assert_eq!(
+        command
+            .env("LOG", "other.ndjson")
+            .output()
+            .unwrap()
+            .status
+            .code(),
+        Some(1)
+    );
+
+    sandbox.write_file("Main.ndjson", "{\"amount\": 2}\n{\"amount\": -3}");
+    let violation = sandbox
+        .run_command("check Main.tla --json --schedule-out schedule.json", 1)
+        .parse_json();
+    assert_ne!(violation["model_hash"], result["model_hash"]);
+    sandbox.run_command("replay Main.tla schedule.json", 1);
+    sandbox.run_command("tlc Main", 12);
+}
+
+/// The printed order of the new strings is TLC's.
+#[test]
+fn json_has_the_values_that_tlc_gives_it() {
+    let sandbox = create_log_sandbox("");
+    sandbox.write_file(
+        "data.json",
+        r#"{"kq": "vq", "kp": {"x": 1, "x": [true, {}]}, "ka": "va"}"#,
+    );
+    let assumptions = r#"Data == JsonDeserialize("data" \o ".json")
+ASSUME Log = <<>> /\ Data["k" \o "p"] = [x |-> <<TRUE, <<>> >>]
+ASSUME PrintT((DOMAIN JsonDeserialize("data.json")) \cup {Data["k" \o "q"], Data["k" \o "a"]})
+===="#;
+    sandbox.write_file("Main.tla", LOG_CHECKER.replace("====", assumptions));
+    let output = sandbox.run_command("check Main.tla", 0);
+    crate::support::assert_contains(&output.stdout, r#"{"kq", "vq", "kp", "ka", "va"}"#);
+}
+
+#[test]
+fn an_unusable_json_file_is_refused_with_its_cause() {
+    for (log, old, new, expected) in [
+        ("{\"amount\": 1}\n{\"amount\": ", "", "", "at line 2"),
+        (
+            "{\"amount\": 1.5}",
+            "",
+            "",
+            "expected a Boolean, 32-bit integer",
+        ),
+        ("{\"amount\": 3000000000}", "", "", "32-bit integer"),
+        ("{\"amount\": null}", "", "", "null"),
+        (&"[".repeat(1000), "", "", "recursion limit"),
+        ("1 2", "ndJson", "Json", "2 JSON values"),
+        ("", "Main.ndjson", "absent", "cannot read absent"),
+        ("", "Main.ndjson", ".", "no regular file"),
+        ("", "\"Main.ndjson\"", "7", "must be a string"),
+        ("", "\"Main.ndjson\"", "ToString(index)", "no constant"),
+    ] {
+        let sandbox = create_log_sandbox(log);
+        sandbox.write_file("Main.tla", LOG_CHECKER.replacen(old, new, 1));
+        crate::support::assert_contains(&sandbox.run_command("check Main.tla", 2).stderr, expected);
+    }
+}

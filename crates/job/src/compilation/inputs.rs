@@ -1,10 +1,11 @@
 //! The inputs of a run that the client derives from what the user has typed, and from its environment.
 
 use std::env::VarError;
+use std::io;
 
-use fleetcheck_frontend::DoubtName;
+use fleetcheck_frontend::{DoubtName, SourceFile};
 use fleetcheck_model::CancellationToken;
-use fleetcheck_tla::{TlaError, list_environment_names, read_constants};
+use fleetcheck_tla::{TlaError, collect_data_files, list_environment_names, read_constants};
 use sha2::{Digest, Sha256};
 
 use crate::compilation::language::LoadedModel;
@@ -12,6 +13,20 @@ use crate::{JobError, MODEL_STACK_BYTES, RunResult, RunSpec};
 
 fn convert_error(error: TlaError) -> JobError {
     JobError::Invalid(error.report)
+}
+
+/// Every node receives the file, and the log of a cluster stores it.
+const MAX_DATA_FILE_BYTES: u64 = 64 << 20;
+
+fn read_data_file(name: &str) -> io::Result<String> {
+    let metadata = std::fs::metadata(name)?;
+    if !metadata.is_file() || metadata.len() > MAX_DATA_FILE_BYTES {
+        let limit = MAX_DATA_FILE_BYTES >> 20;
+        return Err(io::Error::other(format!(
+            "it is no regular file of at most {limit} MiB"
+        )));
+    }
+    std::fs::read_to_string(name)
 }
 
 impl RunSpec {
@@ -29,6 +44,7 @@ impl RunSpec {
     }
 
     /// Copies the variables that the model names, with its constants and witness, from the environment of this process.
+    /// Then it reads the files that the model takes as data.
     pub fn read_environment(&mut self) -> Result<(), JobError> {
         if self.config.is_none() {
             return Ok(());
@@ -45,6 +61,15 @@ impl RunSpec {
             value => Ok((name, value.ok())),
         });
         self.environment = variables.collect::<Result<_, _>>()?;
+        self.modules.retain(SourceFile::is_module);
+        let spec = self.clone();
+        let files =
+            CancellationToken::default().run_until_cancelled(MODEL_STACK_BYTES, move |stop| {
+                let read_file =
+                    &mut |name: &str| read_data_file(name).map_err(|error| error.to_string());
+                collect_data_files(&spec.get_sources(), read_file, stop).map_err(convert_error)
+            })?;
+        self.modules.extend(files);
         Ok(())
     }
 

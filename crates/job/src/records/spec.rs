@@ -21,7 +21,7 @@ pub struct RunSpec {
     /// The configuration file of a TLA+ specification.
     #[serde(default)]
     pub config: Option<SourceFile>,
-    /// The files that the model imports, directly or not.
+    /// The files that the model imports, directly or not, and then those that it reads as data.
     #[serde(default)]
     pub modules: Vec<SourceFile>,
     /// The `--library` directories as the user typed them. They are never opened.

@@ -22,10 +22,12 @@ The third fix to one mechanism starts with a review of its design note.
 | [Code generation](design/code-generation.md) | Every node compiles Murphi with Cranelift |
 | [Forecast](design/forecast.md) | The rest of a search is estimated from the sizes of its levels |
 | [Doubts](design/doubts.md) | A run with an unsettled doubt is not verified, and a bounded search settles those of small models |
-| [Hidden errors](design/hidden-errors.md) | Shapes decide whether a hidden assignment can fail, and a quantifier with a partial operator evaluates every permuted element |
+| [Hidden errors](design/hidden-errors.md) | Inferred types decide whether a hidden assignment can fail, and a quantifier with a partial operator evaluates every permuted element |
 | [Mutation](design/mutation.md) | A mutant is an edit of the text, and one search in the interpreter compares all with the original |
 | [Conformance tests](design/conformance-tests.md) | An implementation takes, for each mutant, a step on which that differs from the model |
+| [Production logs](design/production-logs.md) | Logs are divided by space and clock, and a depth-first search orders the clocks |
 | [Simulation](design/simulation.md) | Random walks find the defects that lie beyond a breadth-first search |
+| [Required walks](design/required-walks.md) | The walks that a verdict waits for are independent segments, which threads and members share |
 | [Locality](design/locality.md) | How the first engine chose its leaf; replaced by sets |
 
 ## Sets
@@ -38,6 +40,8 @@ The third fix to one mechanism starts with a review of its design note.
 | [Space policy](design/space-policy.md) | One pure function chooses flat or sets, and the width |
 | [Learned relations](design/learned-relations.md) | TLA+ reaches sets through the decision trees of its evaluator |
 | [Factored trees](design/factored-trees.md) | Each assignment has a subtree of its own, and a witness is tested only on the trees that lack it |
+| [Declared symmetries](design/declared-symmetries.md) | A TLA+ `SYMMETRY` is proved or watched, and sets count its orbits on any layout |
+| [Frozen variables](design/frozen-variables.md) | A `VIEW` that hides only unread variables is replaced by keeping them constant |
 | [Two layouts](design/two-layouts.md) | An open layout for the flat search, and a closed one for sets |
 
 ## Reductions
@@ -64,6 +68,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [TLA+ evaluation](design/tla-evaluation.md) | Both evaluators share one definition of errors and laziness |
 | [Transition tables](design/transition-tables.md) | Tables over batches of rows answer before the decision trees |
 | [Flat TLA+ speed](design/flat-tla-speed.md) | Fewer lookups for each state on one thread |
+| [Canonical forms](design/canonical-forms.md) | Permutations as conditional swaps, one vector for the digest of an orbit, and a filter that keeps the least origin |
 | [Thread scaling](design/thread-scaling.md) | A thread expands the states that it has generated |
 | [TLA+ start-up](design/tla-start-up.md) | What a small run may spend before its first state |
 | [Temporal formulas](design/temporal-formulas.md) | A negated formula becomes stages, and fairness becomes rules |

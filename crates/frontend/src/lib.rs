@@ -9,6 +9,7 @@ mod doubt;
 mod fields;
 mod inspection;
 mod interpreter;
+mod json;
 mod mutation;
 mod oracle;
 mod outline;
@@ -27,6 +28,7 @@ pub use doubt::{Doubt, DoubtName};
 pub use fields::{Selector, format_path};
 pub use inspection::StateFacts;
 pub use interpreter::*;
+pub use json::parse_json_values;
 pub use mutation::{Mutation, MutationKind, MutationList};
 pub use oracle::*;
 pub use outline::*;
@@ -35,6 +37,7 @@ pub use replay::{
 };
 pub use schedule::{Claim, Reference, Schedule, ScheduleError};
 pub use source::*;
+pub use validate::interleaving::{Streams, TimedLine};
 pub use validate::{
     Candidate, ValidationError, ValidationOptions, ValidationReport, ValidationStatus,
 };

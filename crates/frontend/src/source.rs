@@ -16,6 +16,14 @@ pub struct SourceFile {
     pub text: String,
 }
 
+impl SourceFile {
+    /// Whether the name has the extension of a TLA+ module.
+    pub fn is_module(&self) -> bool {
+        (std::path::Path::new(&self.name).extension())
+            .is_some_and(|it| it.eq_ignore_ascii_case("tla"))
+    }
+}
+
 /// The environment variables that a model names, with their values if they are set.
 pub type Environment = BTreeMap<String, Option<String>>;
 
@@ -35,7 +43,7 @@ pub struct Sources<'a> {
     pub text: &'a str,
     /// The configuration file of a TLA+ specification.
     pub config: Option<&'a SourceFile>,
-    /// The files that the main file imports, directly or not.
+    /// The files that the main file imports, directly or not, and then those that it reads as data.
     pub modules: &'a [SourceFile],
     /// The `--const` overrides, as source text.
     pub constants: &'a BTreeMap<String, String>,
@@ -81,12 +89,6 @@ pub trait SourceModel: Send + Sync {
     /// Whether those states may differ in a declared variable.
     fn has_hidden_variables(&self) -> bool {
         false
-    }
-
-    /// Whether the states that a search identifies are known to have equivalent steps and properties,
-    /// apart from failures of their evaluation.
-    fn has_sound_equivalence(&self) -> bool {
-        true
     }
 
     /// Whether every path is known to have a continuation that satisfies the fairness conditions.
@@ -219,6 +221,18 @@ pub trait Encoding: Send + Sync {
 
     /// Whether the lowered model itself replaces each state by a representative of its orbit.
     fn is_symmetric(&self) -> bool {
+        false
+    }
+
+    /// Whether the `remarks` of a search show that such a symmetry holds, but that another state of an orbit may
+    /// fail where the search has evaluated one.
+    fn may_skip_error(&self, _remarks: &[String]) -> bool {
+        false
+    }
+
+    /// Whether such a symmetry is proved, and no view merges further states. A search then reports a doubt if it
+    /// may miss a violation.
+    fn is_symmetry_proved(&self) -> bool {
         false
     }
 

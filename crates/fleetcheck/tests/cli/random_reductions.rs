@@ -25,7 +25,7 @@ const CONDITIONS: [&str; 15] = [
     "LET copy == hidden IN copy # 4",
     "owner = First",
     r"members = {} \/ owner = CHOOSE node \in members : TRUE",
-    r#"ToString(owner) # "b""#,
+    r#"ToString(<<owner>>) # "<<b>>""#,
     r"(CHOOSE node \in {None, owner} : TRUE) = owner",
     r"TRUE = \E node \in Nodes : (owner :> TRUE)[node]",
     r"\A node \in Nodes : (owner :> FALSE)[node]",
@@ -71,7 +71,7 @@ Init == count = 0 /\ owner = (CHOOSE node \in Nodes : TRUE) /\ members = {{}} /\
 Next == {}
 Safe == {invariant}
 Swaps == Permutations(Nodes)
-View == <<count, owner, members>>",
+View == <<count, owner, members, 0>>",
         actions.join(r" \/ ")
     )
 }

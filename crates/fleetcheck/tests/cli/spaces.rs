@@ -163,8 +163,9 @@ Init == owner \in Owners /\ log = <<>>
 Next == owner' \in Owners /\ UNCHANGED log
 Grow == \E item \in 1..3 : log' = Append(log, item) /\ UNCHANGED owner
 InitMany == owner \in 1..70000 /\ log = <<>>
+Pick == owner' = (CHOOSE other \in Owners : TRUE) /\ UNCHANGED log
 Symmetry == Permutations(Owners)
-View == owner
+Length == <<Len(log), {owner}>>
 Moves == owner' # owner
 KeepsMoving == []<><<Moves>>_owner
 ====
@@ -172,12 +173,12 @@ KeepsMoving == []<><<Moves>>_owner
     );
     for (config, reason) in [
         (
-            "INIT Init NEXT Next SYMMETRY Symmetry",
-            "the configuration has a SYMMETRY\n",
+            "INIT Init NEXT Pick SYMMETRY Symmetry",
+            "has a CHOOSE among permuted values; sets can run with --symmetry off\n",
         ),
         (
-            "INIT Init NEXT Next VIEW View",
-            "the configuration has a VIEW\n",
+            "INIT Init NEXT Next VIEW Length",
+            "depends on `owner`, all or part of which the VIEW hides; sets can run with --view off\n",
         ),
         (
             "INIT Init NEXT Next ACTION_CONSTRAINT Moves",

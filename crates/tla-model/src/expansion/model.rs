@@ -13,6 +13,7 @@ use super::machine::Machine;
 use crate::digest::Digest;
 use crate::evaluator::BudgetPurpose;
 use crate::learning::TreeLearner;
+use crate::value::MAX_COUNTED_ORDER;
 
 /// The limit on the caches of an expander that has no memory account.
 const DEFAULT_CACHE_BYTES: u64 = 64 << 20;
@@ -227,11 +228,17 @@ impl TlaExpander {
         }
     }
 
-    fn expand_batch(&mut self, states: &[u64], expansion: &mut Expansion, omits_repeats: bool) {
+    fn expand_batch(
+        &mut self,
+        states: &[u64],
+        expansion: &mut Expansion,
+        omits_repeats: bool,
+        numbers: Option<&[u64]>,
+    ) {
         self.run_evaluation(0, |machine| {
             expansion.reset(machine.get_codec().layout.word_count);
             machine.load_states(states);
-            machine.fire_rules(expansion, omits_repeats);
+            machine.fire_rules(expansion, omits_repeats, numbers);
             expansion.failures.len()
         });
         self.update_profile(states);
@@ -308,7 +315,7 @@ impl Expander for TlaExpander {
         _covers: &mut [u8],
     ) {
         assert!(selected.is_none(), "only native code has stubborn sets");
-        self.expand_batch(states, expansion, false);
+        self.expand_batch(states, expansion, false, None);
     }
 
     fn expand_without_repeats(
@@ -317,7 +324,22 @@ impl Expander for TlaExpander {
         expansion: &mut Expansion,
         _covers: &mut [u8],
     ) {
-        self.expand_batch(states, expansion, true);
+        self.expand_batch(states, expansion, true, None);
+    }
+
+    fn expand_numbered_states(
+        &mut self,
+        states: &[u64],
+        numbers: &[u64],
+        expansion: &mut Expansion,
+        _covers: &mut [u8],
+    ) {
+        self.expand_batch(states, expansion, true, Some(numbers));
+        // Each state with a successor that does not fit the layout has that failure, whatever its batch.
+        if !expansion.failures.is_empty() {
+            self.expand_batch(states, expansion, true, None);
+            expansion.index_successors(numbers.len());
+        }
     }
 
     fn fire_first_rule(
@@ -410,6 +432,31 @@ impl Expander for TlaExpander {
         }
         let digest = self.digest.clone();
         convert_to_rank(self.get_machine().compute_rank_exponent(&digest, state))
+    }
+
+    fn find_least_image(
+        &mut self,
+        state: &[u64],
+        step: Option<[&[u64]; 2]>,
+    ) -> Option<(i64, Vec<u64>)> {
+        let evaluator = &self.template.runner.evaluator;
+        let (layout, asymmetries) = (evaluator.reader.get_layout(), &evaluator.asymmetries);
+        let has_all_images = layout.permutation_word == Some(layout.word_count - 1)
+            && layout.segments.len() == 1
+            && asymmetries.is_proved()
+            && asymmetries.get_group().permutations.len() <= MAX_COUNTED_ORDER;
+        let length = layout.word_count - usize::from(has_all_images);
+        step.is_none_or(|[successor, target]| successor[..length] == target[..length])
+            .then_some(())?;
+        let digest = self.digest.clone();
+        match has_all_images {
+            true => self.search_orbit(&digest, state, step),
+            false => Some((self.compute_rank(state), state.to_vec())),
+        }
+    }
+
+    fn permute_state(&mut self, state: &[u64], permutation: usize) -> Option<Vec<u64>> {
+        self.get_machine().permute_state(state, permutation)
     }
 
     fn check_state(&mut self, state: &[u64], _covers: &mut [u8]) -> Result<bool, FailureId> {

@@ -29,11 +29,6 @@ const MAX_FOREST_BYTES: usize = 32 << 20;
 pub fn find_unlearnable_feature(system: &System) -> Option<&'static str> {
     let features = [
         (
-            !system.group.is_trivial(),
-            "the configuration has a SYMMETRY",
-        ),
-        (system.view.is_some(), "the configuration has a VIEW"),
-        (
             !system.action_constraints.is_empty(),
             "the configuration has an ACTION_CONSTRAINT",
         ),

@@ -94,7 +94,13 @@ impl<'a> Inference<'a> {
     ) -> Facts<'a> {
         use Builtin::*;
         match builtin {
-            MappedVariable => return self.infer_facts(&nodes[0], scope),
+            MappedVariable => {
+                let mut facts = self.infer_facts(&nodes[0], scope);
+                if self.has_mapped_primes {
+                    facts.value_type = Type::create_any();
+                }
+                return facts;
+            }
             SelectSeq | SortSeq | FoldLeft => return self.infer_iteration(builtin, nodes, scope),
             _ => {}
         }
@@ -102,6 +108,9 @@ impl<'a> Inference<'a> {
             And | Or | If => self.infer_list(nodes, scope),
             _ => Vec::from_iter(nodes.iter().map(|it| self.infer_operand(it, scope))),
         };
+        if let (Print, [message, _]) | (Assert, [_, message]) = (builtin, &operands[..]) {
+            self.findings.printed_read = self.findings.printed_read.or(message.read);
+        }
         let boolean = Facts::combine(Type::create_boolean(), &[]);
         let mut facts = match builtin {
             // The variable may not be assigned yet.
@@ -121,9 +130,11 @@ impl<'a> Inference<'a> {
                 if self.assign_variable(&operands[0], &operands[1].value_type)
                     && !self.is_operand =>
             {
-                if operands[1].is_partial {
-                    self.findings.partial_assignments.insert(node.span);
-                }
+                *(self
+                    .findings
+                    .hidden_assignments
+                    .entry(node.span)
+                    .or_default()) |= operands[1].is_partial;
                 Facts {
                     is_partial: true,
                     ..boolean
@@ -172,6 +183,9 @@ impl<'a> Inference<'a> {
         use Builtin::*;
         let types = Vec::from_iter(operands.iter().map(|it| it.value_type.clone()));
         let mut result = infer_result(builtin, &types);
+        if matches!(builtin, SetToSeq | ToString) {
+            self.record_ordered_operand(&nodes[0], &types[0]);
+        }
         match builtin {
             Tuple | SingletonFunction => {}
             Not | Equivalent => self.require_kind(ValueKind::Bool, operands),

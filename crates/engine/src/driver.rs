@@ -213,12 +213,12 @@ impl Driver {
             },
             result => result?,
         };
-        if self.is_saving_synchronous() {
-            self.storage.chains.flush();
-        }
         // The round may have opened chains.
         self.progress.lock().owned_state_count =
             (search.ledger).scale_stored_count(executor.count_stored_states());
+        if self.is_saving_synchronous() {
+            self.storage.chains.flush();
+        }
         #[cfg(feature = "planted-faults")]
         crate::breakpoint::wait_at_breakpoint(search, &self.compiled)?;
         report.screening = self.planner.take_screening_report()?.map(Box::new);

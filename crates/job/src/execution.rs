@@ -276,7 +276,7 @@ impl Participant for Execution {
         };
         let mut progress = self.get_participant().get_progress();
         if self.get_walks().is_some_and(BackgroundWalks::is_awaited) {
-            (progress.phase, progress.audited_percentage) = ("walking".to_owned(), None);
+            (progress.phase, progress.phase_percentage) = ("walking".to_owned(), None);
         }
         let doubts = (progress.remarks.iter()).filter_map(|remark| Doubt::decode_remark(remark));
         let doubts = self

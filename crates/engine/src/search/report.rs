@@ -69,7 +69,7 @@ pub enum StepResult {
     /// The step has no result, or the member took no part in it.
     #[default]
     None,
-    Inventory(InventoryReport),
+    Inventory(Box<InventoryReport>),
     Seed(SeedReport),
     Level(LevelReport),
     /// The indexes of the moving shards whose targets have the runs that the step asks for.
@@ -100,7 +100,7 @@ impl Report {
         match (&mut self.result, other.result) {
             (_, None) => {}
             (result @ None, other) => *result = other,
-            (Inventory(result), Inventory(other)) => result.merge(other),
+            (Inventory(result), Inventory(other)) => result.merge(*other),
             (Level(result), Level(other)) => result.merge(other),
             (Copies(result), Copies(other)) => result.extend(other),
             (Rank(result), Rank(other)) => result.merge(other),
@@ -162,11 +162,17 @@ pub struct ChainInventory {
     pub is_owner: bool,
 }
 
+fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a report is serializable")
+}
+
 impl InventoryReport {
     fn merge(&mut self, mut other: Self) {
         self.members.append(&mut other.members);
         *self.planning = std::mem::take(&mut *self.planning).select_latest(*other.planning);
-        if self.wire.generation < other.wire.generation {
+        // Members merge in different orders, so no two different values may tie.
+        let get_wire_rank = |wire: &WireAgreement| (wire.generation, encode_value(wire));
+        if get_wire_rank(&self.wire) < get_wire_rank(&other.wire) {
             self.wire = other.wire;
         }
         if self.ledger.strategy < other.ledger.strategy {
@@ -184,12 +190,16 @@ impl InventoryReport {
                 ledger.liveness.decided_count,
                 ledger.elapsed_micros,
             );
-            let shardings = (ledger.previous_sharding.clone(), ledger.sharding.clone());
-            (ledger.strategy.clone(), progress, shardings)
+            let choices = (&ledger.previous_sharding, &ledger.sharding, &ledger.codec);
+            let findings = (&ledger.statistics, &ledger.partial_level, &ledger.trace);
+            (
+                ledger.strategy.clone(),
+                progress,
+                encode_value(&(choices, findings)),
+            )
         };
-        let has_rate = |estimates: &Estimates| estimates.micros_per_entry.is_some();
-        if (get_rank(&self.ledger), has_rate(&self.estimates))
-            < (get_rank(&other.ledger), has_rate(&other.estimates))
+        if (get_rank(&self.ledger), encode_value(&self.estimates))
+            < (get_rank(&other.ledger), encode_value(&other.estimates))
         {
             (self.ledger, self.estimates) = (other.ledger, other.estimates);
         }

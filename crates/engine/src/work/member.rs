@@ -157,7 +157,7 @@ impl<S: StateSpace> ShardExecutor<S> {
         }
         self.discard_liveness_graph();
         if matches!(step, RoundStep::Inventory) {
-            return self.take_inventory(input).map(StepResult::Inventory);
+            return Ok(StepResult::Inventory(self.take_inventory(input)?.into()));
         }
         self.prepare_shards(input)?;
         if input.is_save_due && !matches!(step, RoundStep::Level(_)) {

@@ -19,7 +19,7 @@ fn create_codec(word_count: usize, random: &mut Rng) -> Codec {
 /// Returns for each word the values that it can have.
 fn create_domains(word_count: usize, random: &mut Rng) -> Vec<Vec<u64>> {
     let create_domain = |_| {
-        let mask = create_mask(random.u32(..=64)) << random.u32(..64) * random.u32(..2);
+        let mask = create_mask(random.u32(..=64)) << (random.u32(..64) * random.u32(..2));
         let value_count = 1 + (random.usize(..200) >> random.u8(..12));
         Vec::from_iter((0..value_count).map(|_| random.u64(..) & mask))
     };

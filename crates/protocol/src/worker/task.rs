@@ -179,7 +179,10 @@ impl CopyTask {
     /// [`WorkerMachine::complete_copy_task`](super::WorkerMachine::complete_copy_task).
     pub fn execute(self, timeout: Duration) -> Result<(), EngineError> {
         let stream = self.0.get_participant().get_copy_stream();
-        catch_panic(|| Ok(stream.map_or((), |stream| stream.run_work(timeout))))
+        catch_panic(|| {
+            stream.inspect(|stream| stream.run_work(timeout));
+            Ok(())
+        })
     }
 }
 

@@ -53,8 +53,6 @@ pub struct Balancer {
     pub used_count: u64,
     /// The search must grow by a quarter between two attempts to rebalance.
     entries_at_last_attempt: u64,
-    /// The epoch has not compared the members' shares yet.
-    pub is_measurement_due: bool,
     /// The next measurement sizes the shards by the members' speeds.
     has_straggler: bool,
     /// Those of the last measurement or sample, until they are adopted.
@@ -103,6 +101,14 @@ impl Balancer {
         capacities
     }
 
+    /// Replaces the speed factors that are known.
+    pub fn set_speed_factors(&mut self, factors: Vec<Option<f64>>) {
+        for (current, factor) in self.speed_factors.iter_mut().zip(factors) {
+            *current = factor.unwrap_or(*current);
+        }
+        self.set_weights(&self.list_used_capacities());
+    }
+
     fn set_weights(&mut self, used_capacities: &[Capacity]) {
         self.weights = compute_weights(used_capacities);
         for (weight, factor) in self.weights.iter_mut().zip(&self.speed_factors) {
@@ -144,20 +150,18 @@ impl Balancer {
         }
     }
 
-    /// Returns the measurement of a move of shards, if they should move now. They split only at a level's end.
+    /// Returns the measurement of a move of shards, if they should move now. If commits
+    /// `are_planning` the moves, it only splits shards that are too large.
     pub fn request_measurement(
         &mut self,
         load: Load,
         ledger: &Ledger,
-        is_level_end: bool,
+        are_planning: bool,
         tuning: &Tuning,
     ) -> Option<MeasureShardsStep> {
         let (total, is_flat) = (ledger.entry_count, ledger.strategy.plan.is_none());
         let gain = self.estimate_resizing_gain(load);
-        let is_new_epoch = std::mem::take(&mut self.is_measurement_due) && self.used_count > 1;
-        let has_grown =
-            is_level_end && total > self.entries_at_last_attempt + self.entries_at_last_attempt / 4;
-        if !has_grown && !is_new_epoch && gain <= URGENT_RESIZING_GAIN {
+        if total <= self.entries_at_last_attempt + self.entries_at_last_attempt / 4 {
             return None;
         }
         let used = || {
@@ -171,25 +175,23 @@ impl Balancer {
         let is_memory_scarce = tuning.rebalance_threshold.is_some()
             || load.stored_bytes > memory_shares::REBALANCING.compute_bytes(memory_limit);
         let has_straggler = !tuning.ignore_speeds
+            && !are_planning
             && (is_flat || total > MIN_TIMED_CORE_COUNT * self.used_count)
             && gain * estimate_growth(ledger) > RESIZING_COST
             && (gain > URGENT_RESIZING_GAIN
                 || total > RESIZING_GROWTH_FACTOR * self.entries_at_last_attempt);
         let threshold = (tuning.rebalance_threshold).unwrap_or(DEFAULT_REBALANCE_THRESHOLD);
         let is_overfull = load.excess_percentage > MAX_EXCESS_PERCENTAGE && load.excess > threshold;
-        let is_uneven = is_overfull && (is_memory_scarce || is_new_epoch)
-            || load.shortfall > threshold / 8
+        let is_uneven = is_overfull && is_memory_scarce
+            || !are_planning && load.shortfall > threshold / 8
             || load.oversized_shard / 4 > threshold;
-        let is_uneven = is_uneven && (has_grown || is_new_epoch);
         // Members that join this late would cost more than they save, and no member fills up.
         let is_nearly_finished =
             tuning.rebalance_threshold.is_none() && estimate_growth(ledger) < MIN_GROWTH_FOR_MOVES;
         if !has_straggler && (!is_uneven || is_nearly_finished) {
             return None;
         }
-        if is_level_end {
-            self.entries_at_last_attempt = total;
-        }
+        self.entries_at_last_attempt = total;
         self.has_straggler = has_straggler;
         // The newest levels predict the work of a shard better than all do.
         let (first_level, entry_count) = match ledger.levels.last() {
@@ -200,14 +202,9 @@ impl Balancer {
         };
         let part_count = if first_level > 0 { 6 } else { 12 } * thread_count;
         Some(MeasureShardsStep {
-            part_size: if is_level_end {
-                (entry_count / part_count).max(1)
-            } else {
-                u64::MAX
-            },
+            part_size: (entry_count / part_count).max(1),
             first_level: first_level as u32,
-            closes_next_level: is_level_end && is_flat,
-            is_level_end,
+            closes_next_level: is_flat,
         })
     }
 
@@ -315,7 +312,7 @@ mod tests {
             ..Load::default()
         };
         if balancer
-            .request_measurement(load, &ledger, true, &Tuning::default())
+            .request_measurement(load, &ledger, false, &Tuning::default())
             .is_some()
         {
             let efforts = micros.map(|micros| Effort {

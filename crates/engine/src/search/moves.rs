@@ -4,19 +4,17 @@
 //! Then all members save after a commit, and wait until the targets have those last runs. A shard whose
 //! target is late stays with its owner, so a move never repeats a piece.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::position::Position;
 use super::shard_map::ShardMap;
 
-/// The targets that have caught up wait this many commits for the others.
-const MAX_WAITING_COMMIT_COUNT: u32 = 2;
-/// A target that has not caught up after this many commits has no room for its copy.
-const MAX_COMMIT_COUNT: u32 = 200;
+/// A target that has caught up with no shard after this many commits has no room for its copies.
+const MAX_COMMIT_COUNT: u32 = 30;
 /// The members wait for the last runs in at most this many rounds.
-const MAX_ATTEMPT_COUNT: u32 = 100;
+const MAX_ATTEMPT_COUNT: u32 = 50;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Moves {
@@ -24,8 +22,10 @@ pub struct Moves {
     targets: BTreeMap<u32, u32>,
     /// The shards whose targets lacked only the last runs in the last round.
     ready_shards: Vec<u32>,
-    commit_count: u32,
-    waiting_commit_count: u32,
+    /// Per target, the commits since it has last caught up with a shard.
+    commit_counts: BTreeMap<u32, u32>,
+    /// The members that get no shard in this epoch, because they were late with one.
+    refusers: BTreeSet<u32>,
 }
 
 impl Moves {
@@ -61,19 +61,36 @@ impl Moves {
         self.ready_shards.binary_search(&shard_index).is_ok()
     }
 
-    /// Takes the shards whose targets had caught up at a commit. Returns whether those should move now.
-    pub fn record_commit(&mut self, mut ready_shards: Vec<u32>) -> bool {
-        self.commit_count += 1;
-        if self.commit_count > MAX_COMMIT_COUNT {
-            *self = Self::default();
-            return false;
-        }
-        ready_shards.sort_unstable();
-        self.waiting_commit_count += u32::from(!ready_shards.is_empty());
-        self.ready_shards = ready_shards;
+    pub fn get_refusers(&self) -> &BTreeSet<u32> {
+        &self.refusers
+    }
+
+    pub fn set_targets(&mut self, targets: BTreeMap<u32, u32>) {
+        self.targets = targets;
+    }
+
+    /// Takes the shards whose targets had caught up at a commit.
+    pub fn record_commit(&mut self, ready_shards: &[u32]) {
+        let mut counts = BTreeMap::from_iter(self.targets.values().map(|&target| {
+            (
+                target,
+                self.commit_counts.get(&target).map_or(1, |count| count + 1),
+            )
+        }));
+        (ready_shards.iter()).for_each(|shard| _ = counts.remove(&self.targets[shard]));
+        let late = counts
+            .iter()
+            .filter(|(_, count)| **count > MAX_COMMIT_COUNT);
+        self.refusers.extend(late.map(|(&target, _)| target));
+        self.targets.retain(|_, it| !self.refusers.contains(it));
+        self.commit_counts = counts;
+    }
+
+    /// Returns whether `shards` has any, which then move now.
+    pub fn select_shards(&mut self, mut shards: Vec<u32>) -> bool {
+        shards.sort_unstable();
+        self.ready_shards = shards;
         !self.ready_shards.is_empty()
-            && (self.ready_shards.len() == self.targets.len()
-                || self.waiting_commit_count > MAX_WAITING_COMMIT_COUNT)
     }
 
     /// Whether the members wait another round after `attempt`, in which the `arrived_shards` were complete.
@@ -82,7 +99,7 @@ impl Moves {
     }
 
     /// Returns `map` with the `arrived_shards` at their targets, which have them up to `position`. The
-    /// other ready shards give up their moves, since a slow target would delay every further attempt.
+    /// other targets get no more shards, since they would delay every further attempt.
     pub fn complete_moves(
         &mut self,
         map: &ShardMap,
@@ -95,9 +112,9 @@ impl Moves {
             (shard.owner, shard.position) = (self.targets[index], position);
         }
         for index in std::mem::take(&mut self.ready_shards) {
-            self.targets.remove(&index);
+            let target = self.targets.remove(&index);
+            (self.refusers).extend(target.filter(|&target| shards[index as usize].owner != target));
         }
-        self.waiting_commit_count = 0;
         ShardMap::new(shards)
     }
 }

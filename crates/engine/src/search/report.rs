@@ -14,6 +14,7 @@ use super::ledger::Ledger;
 use super::level_report::LevelReport;
 use super::load::{Costs, Effort};
 use super::merge::Merge;
+use super::move_planner::ShardReport;
 use super::numbering::RankReport;
 use super::placement::{Capacity, ShardPart};
 use super::planning::{PlanReport, PlanningSchedule};
@@ -60,6 +61,7 @@ pub struct Report {
     /// Of the screening that has ended during the round.
     pub screening: Option<Box<PlanReport>>,
     pub stop: StopReport,
+    pub shards: ShardReport,
     pub result: StepResult,
 }
 
@@ -95,6 +97,7 @@ impl Report {
         self.screening = self.screening.take().or(other.screening);
         self.costs.merge(other.costs);
         self.stop.merge(other.stop);
+        self.shards.merge(other.shards);
         self.sent += other.sent;
         self.received += other.received;
         match (&mut self.result, other.result) {

@@ -76,8 +76,6 @@ pub struct MeasureShardsStep {
     pub part_size: u64,
     pub first_level: u32,
     pub closes_next_level: bool,
-    /// The last piece has ended its level, so shards may split.
-    pub is_level_end: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -19,6 +19,7 @@ use crate::error::{Interruption, RoundError, RoundResult, describe_error};
 use crate::search::findings::Findings;
 use crate::search::level_report::LevelReport;
 use crate::search::load::{Effort, Load};
+use crate::search::move_planner::RECENT_LEVEL_COUNT;
 use crate::search::placement::Capacity;
 use crate::search::position::{Position, WHOLE};
 use crate::search::report::{InventoryReport, MemberInventory, Report, StepResult};
@@ -47,6 +48,8 @@ pub struct ShardExecutor<S: StateSpace> {
     numbers: LevelNumbers,
     shared_memory: MemoryAccount,
     effort: Effort,
+    /// Of the expansion in the last piece.
+    piece_effort: Effort,
     /// Of the batches that were inserted before the step that consumes them.
     early_report: Report,
     /// The last step has failed, so a shard may lack the level whose successors arrive.
@@ -65,6 +68,7 @@ impl<S: StateSpace> ShardExecutor<S> {
             threads: Threads::new(storage.budget.get_thread_count() as usize),
             shared_memory: MemoryAccount::new(&storage.budget),
             effort: Effort::default(),
+            piece_effort: Effort::default(),
             early_report: Report::default(),
             has_failed: false,
             data_loss_count: 0,
@@ -220,6 +224,10 @@ impl<S: StateSpace> ShardExecutor<S> {
             report.listed_entry_count,
             start.elapsed().as_micros() as u64,
         );
+        self.piece_effort = Effort {
+            entry_count: report.expanded_entry_count,
+            micros: report.expansion_micros,
+        };
         tracing::trace!(step.level, entry_count, micros, "explored a piece");
         let unshared_micros = match step.is_stealing {
             true => {
@@ -372,6 +380,12 @@ impl<S: StateSpace> Executor for ShardExecutor<S> {
         let mut report = self.create_report(result)?;
         if !is_inventory {
             report.merge(early_report)?;
+        }
+        let search = input.search;
+        if matches!(search.step, RoundStep::Commit { .. }) && search.is_planning_moves() {
+            let first_level = (search.committed.level_count).saturating_sub(RECENT_LEVEL_COUNT);
+            report.shards.sizes = self.shards.list_sizes(first_level);
+            report.shards.efforts = vec![(input.member, self.piece_effort)];
         }
         Ok(report)
     }

@@ -50,7 +50,7 @@ pub struct EpochMember {
     steal_requests: Vec<(usize, u64)>,
     /// Rounds for which this member has started `run_round`.
     started_round_count: u64,
-    /// Batches have been delivered that the engine may not have inserted.
+    /// The engine may have work for the time in which it waits, such as batches that it has not inserted.
     has_idle_work: bool,
     round_batch_bytes: u64,
     reported_compute_time: Duration,
@@ -187,6 +187,7 @@ impl EpochMember {
             cost,
         };
         self.barrier.enter_barrier(marker, &mut self.router);
+        self.has_idle_work = true;
     }
 
     pub fn has_capacity(&self) -> bool {

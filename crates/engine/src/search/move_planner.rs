@@ -1,0 +1,264 @@
+//! Decides at each commit which shards should move, and how many of them now. See `journal/design/copies.md`.
+
+use std::collections::{BTreeMap, BinaryHeap};
+
+use fleetcheck_model::memory_shares;
+use serde::{Deserialize, Serialize};
+
+use super::Search;
+use super::load::Effort;
+use super::merge::Merge;
+use crate::Tuning;
+
+/// The work of a shard is predicted by this many of its last levels.
+pub const RECENT_LEVEL_COUNT: u32 = 2;
+/// Shards start to move once a member has this much more than its share, or that much less.
+const MAX_EXCESS: f64 = 0.1;
+const MAX_DEFICIT: f64 = 0.2;
+/// A new owner needs this long to insert an entry of a cold shard into its visited set.
+const WARMING_NANOS_PER_ENTRY: f64 = 120.0;
+/// Even a member with its full share waits for the others for this share of a piece.
+const MIN_IDLE_SHARE: f64 = 0.1;
+/// A member with less than this share of the median speed gets less work.
+const SLOW_SPEED_SHARE: f64 = 0.6;
+/// The weight of the earlier pieces in a member's speed.
+const SPEED_DECAY: f64 = 0.6;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ShardSize {
+    pub recent_entry_count: u64,
+    pub entry_count: u64,
+    /// Its owner has yet to build its visited set.
+    pub is_warming: bool,
+}
+
+/// What the members report in a commit.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ShardReport {
+    /// By index in the map.
+    pub sizes: Vec<(u32, ShardSize)>,
+    /// Of each member, in the last piece.
+    pub efforts: Vec<(u32, Effort)>,
+}
+
+impl Merge for ShardReport {
+    fn merge(&mut self, other: Self) {
+        self.sizes.extend(other.sizes);
+        self.efforts.extend(other.efforts);
+    }
+}
+
+/// Per member, the decayed sums of its expanded entries and of their time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Speeds(Vec<(f64, f64)>);
+
+impl Speeds {
+    /// Whether a commit of this epoch has timed the members.
+    pub fn is_known(&self) -> bool {
+        !self.0.is_empty()
+    }
+
+    /// Returns the speed of each timed member as a share of the median, or 1 unless it is clearly slow.
+    fn record_efforts(
+        &mut self,
+        efforts: &[(u32, Effort)],
+        thread_counts: &[f64],
+    ) -> Vec<Option<f64>> {
+        self.0.resize(thread_counts.len(), (0.0, 0.0));
+        for &(member, effort) in efforts {
+            let (count, micros) = &mut self.0[member as usize];
+            *count = SPEED_DECAY * *count + effort.entry_count as f64;
+            *micros = SPEED_DECAY * *micros + effort.micros as f64;
+        }
+        let max_micros = self.0.iter().map(|it| it.1).fold(0.0, f64::max);
+        // Fixed costs dominate the time of a member with few entries.
+        let speeds = self
+            .0
+            .iter()
+            .zip(thread_counts)
+            .map(|(&(count, micros), threads)| {
+                (count >= 1.0 && 16.0 * micros > max_micros).then(|| count / micros / threads)
+            });
+        let mut known = Vec::from_iter(speeds.clone().flatten());
+        known.sort_by(f64::total_cmp);
+        let compute_factor = |speed: f64| match speed / known[known.len() / 2] {
+            share if share < SLOW_SPEED_SHARE => share,
+            _ => 1.0,
+        };
+        speeds.map(|speed| speed.map(compute_factor)).collect()
+    }
+}
+
+/// The work of each shard, and what each member should and does have.
+struct Loads {
+    sizes: Vec<f64>,
+    shares: Vec<f64>,
+    deficits: Vec<f64>,
+}
+
+impl Loads {
+    fn new(sizes: Vec<f64>, search: &Search) -> Self {
+        let weights = &search.balancer.weights;
+        let unit = sizes.iter().sum::<f64>() / weights.iter().sum::<u64>() as f64;
+        let shares = Vec::from_iter(weights.iter().map(|&weight| unit * weight as f64));
+        let mut deficits = shares.clone();
+        for (shard, size) in search.map.shards.iter().zip(&sizes) {
+            deficits[shard.owner as usize] -= size;
+        }
+        Self {
+            sizes,
+            shares,
+            deficits,
+        }
+    }
+
+    fn is_even(&self) -> bool {
+        let mut members = self.deficits.iter().zip(&self.shares);
+        members
+            .all(|(deficit, share)| (-MAX_EXCESS * share..=MAX_DEFICIT * share).contains(deficit))
+    }
+}
+
+/// Returns the targets that bring the deficits near 0. It takes the shards in `order`, and prefers the members
+/// that hold the most of each.
+fn select_targets(search: &Search, loads: &Loads, order: &[usize]) -> BTreeMap<u32, u32> {
+    let (mut targets, mut deficits) = (BTreeMap::new(), loads.deficits.clone());
+    for &member in search.moves.get_refusers() {
+        deficits[member as usize] = deficits[member as usize].min(0.0);
+    }
+    let mut try_move = |deficits: &mut [f64], shard: usize, target: u32, min_deficit: f64| {
+        let (size, owner) = (loads.sizes[shard], search.map.shards[shard].owner as usize);
+        let (excess, deficit) = (-deficits[owner], deficits[target as usize]);
+        let is_useful = size > 0.0
+            && 2.0 * excess > size
+            && deficit > min_deficit * size
+            && deficit + excess > 1.25 * size
+            && !targets.contains_key(&(shard as u32));
+        if is_useful {
+            deficits[owner] += size;
+            deficits[target as usize] -= size;
+            targets.insert(shard as u32, target);
+        }
+    };
+    for &shard in order {
+        (search.moves.get_target(shard).iter())
+            .for_each(|&it| try_move(&mut deficits, shard, it, 0.5));
+    }
+    for &shard in order {
+        let assignment = &search.map.shards[shard];
+        if deficits[assignment.owner as usize] < 0.0 {
+            let holders =
+                (search.ring).select_holders(assignment.range.start, assignment.owner, &[]);
+            let holders = holders.full.into_iter().chain(holders.of_levels);
+            holders.for_each(|holder| try_move(&mut deficits, shard, holder, 0.5));
+        }
+    }
+    let get_key = |deficits: &[f64], member: u32| (deficits[member as usize] as i64, member);
+    let mut receivers =
+        BinaryHeap::from_iter((0..deficits.len() as u32).map(|it| get_key(&deficits, it)));
+    for &shard in order {
+        let mut receiver = receivers.peek_mut().expect("an epoch has a member");
+        try_move(&mut deficits, shard, receiver.1, 0.0);
+        *receiver = get_key(&deficits, receiver.1);
+    }
+    targets
+}
+
+impl Search {
+    /// Whether the members report their shards in a commit. The work of a set says little about its next level.
+    pub fn is_planning_moves(&self) -> bool {
+        self.balancer.used_count > 1 && self.ledger.strategy.plan.is_none()
+    }
+
+    /// Gives the members without shards their targets at the start of an epoch, so that the first commit can
+    /// move some. No size is known yet.
+    pub(super) fn plan_first_moves(&mut self) {
+        let shards = &self.map.shards;
+        let sizes = shards
+            .iter()
+            .map(|it| (it.range.end - it.range.start) as f64);
+        let mut loads = Loads::new(sizes.collect(), self);
+        (shards.iter()).for_each(|it| {
+            loads.deficits[it.owner as usize] = loads.deficits[it.owner as usize].min(0.0)
+        });
+        if self.is_planning_moves() {
+            let targets = select_targets(self, &loads, &Vec::from_iter(0..shards.len()));
+            self.moves.set_targets(targets);
+        }
+    }
+
+    /// Plans the moves after a commit. Returns those of the `ready_shards` that should move now.
+    pub(super) fn plan_moves(
+        &mut self,
+        report: ShardReport,
+        mut ready_shards: Vec<u32>,
+        tuning: &Tuning,
+    ) -> Vec<u32> {
+        if report.sizes.len() < self.map.shards.len() {
+            return ready_shards;
+        }
+        let mut shards = vec![ShardSize::default(); self.map.shards.len()];
+        (report.sizes.into_iter()).for_each(|(index, size)| shards[index as usize] = size);
+        let capacities = &self.balancer.capacities;
+        let thread_counts = Vec::from_iter(capacities.iter().map(|it| f64::from(it.thread_count)));
+        let memory_limit = capacities.iter().map(|it| it.memory_limit).sum();
+        let is_memory_scarce = tuning.rebalance_threshold.is_some()
+            || self.pieces.load.stored_bytes
+                > memory_shares::REBALANCING.compute_bytes(memory_limit);
+        if !tuning.ignore_speeds {
+            let factors = self.speeds.record_efforts(&report.efforts, &thread_counts);
+            self.balancer.set_speed_factors(factors);
+        }
+        let sizes = shards.iter().map(|shard| match is_memory_scarce {
+            true => shard.entry_count as f64,
+            false => shard.recent_entry_count as f64,
+        });
+        let loads = Loads::new(sizes.collect(), self);
+        if self.moves.is_empty() && loads.is_even() {
+            return Vec::new();
+        }
+        // A shard that is still cold loses nothing by moving again.
+        let mut order = Vec::from_iter(0..shards.len());
+        order.sort_by_key(|&shard| !shards[shard].is_warming);
+        let targets = select_targets(self, &loads, &order);
+        ready_shards
+            .retain(|&shard| targets.get(&shard).copied() == self.moves.get_target(shard as usize));
+        self.moves.set_targets(targets);
+        if tuning.ignore_speeds {
+            return ready_shards;
+        }
+        // Each target takes as many shards as it can warm while it would wait for the others.
+        let piece_nanos = 1000.0
+            * report
+                .efforts
+                .iter()
+                .map(|it| it.1.micros)
+                .max()
+                .unwrap_or(0) as f64;
+        let idle_shares =
+            (loads.deficits.iter().zip(&loads.shares)).map(|(deficit, share)| deficit / share);
+        let mut budgets =
+            Vec::from_iter(idle_shares.map(|share| (share + MIN_IDLE_SHARE) * piece_nanos));
+        let compute_cost = |shard: usize, member: usize| {
+            shards[shard].entry_count as f64 * WARMING_NANOS_PER_ENTRY / thread_counts[member]
+        };
+        for shard in (0..shards.len()).filter(|&shard| shards[shard].is_warming) {
+            let owner = self.map.shards[shard].owner as usize;
+            budgets[owner] -= compute_cost(shard, owner);
+        }
+        ready_shards.sort_by_key(|&shard| (!shards[shard as usize].is_warming, shard));
+        ready_shards.retain(|&shard| {
+            let (shard, owner) = (
+                shard as usize,
+                self.map.shards[shard as usize].owner as usize,
+            );
+            let target = self.moves.get_target(shard).expect("it is ready") as usize;
+            // All wait for an owner with twice its share for longer than for a cold shard.
+            let has_time = budgets[target] > 0.0 || -loads.deficits[owner] > loads.shares[owner];
+            budgets[target] -= compute_cost(shard, target)
+                + piece_nanos * loads.sizes[shard] / loads.shares[target];
+            has_time
+        });
+        ready_shards
+    }
+}

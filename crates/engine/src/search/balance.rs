@@ -101,10 +101,10 @@ impl Balancer {
         capacities
     }
 
-    /// Replaces the speed factors that are known.
-    pub fn set_speed_factors(&mut self, factors: Vec<Option<f64>>) {
-        for (current, factor) in self.speed_factors.iter_mut().zip(factors) {
-            *current = factor.unwrap_or(*current);
+    /// Replaces the speed factors of some members.
+    pub fn set_speed_factors(&mut self, factors: Vec<(u32, f64)>) {
+        for (member, factor) in factors {
+            self.speed_factors[member as usize] = factor;
         }
         self.set_weights(&self.list_used_capacities());
     }

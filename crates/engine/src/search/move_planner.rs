@@ -8,21 +8,28 @@ use serde::{Deserialize, Serialize};
 use super::Search;
 use super::load::Effort;
 use super::merge::Merge;
+use super::position::WHOLE;
+use super::step::LevelStep;
 use crate::Tuning;
 
 /// The work of a shard is predicted by this many of its last levels.
 pub const RECENT_LEVEL_COUNT: u32 = 2;
-/// Shards start to move once a member has this much more than its share, or that much less.
-const MAX_EXCESS: f64 = 0.1;
-const MAX_DEFICIT: f64 = 0.2;
+/// No shard moves for a smaller excess over a member's share, unless another lacks this much of its own.
+const TOLERATED_EXCESS: f64 = 0.06;
+const TOLERATED_DEFICIT: f64 = 0.25;
+/// A round of moves delays the members by about this long.
+const MOVE_NANOS: f64 = 5e7;
+/// After a move, ranking a level again takes this share of its time.
+const RANKING_SHARE: f64 = 0.1;
 /// A new owner needs this long to insert an entry of a cold shard into its visited set.
 const WARMING_NANOS_PER_ENTRY: f64 = 120.0;
 /// Even a member with its full share waits for the others for this share of a piece.
 const MIN_IDLE_SHARE: f64 = 0.1;
-/// A member with less than this share of the median speed gets less work.
-const SLOW_SPEED_SHARE: f64 = 0.6;
-/// The weight of the earlier pieces in a member's speed.
-const SPEED_DECAY: f64 = 0.6;
+/// A member gets less work if it has less than this share of the median speed in this many pieces in a row,
+/// or less than the second share in one.
+const SLOW_SPEED_SHARE: f64 = 0.65;
+const SLOW_PIECE_COUNT: u32 = 3;
+const URGENT_SPEED_SHARE: f64 = 0.25;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ShardSize {
@@ -48,44 +55,52 @@ impl Merge for ShardReport {
     }
 }
 
-/// Per member, the decayed sums of its expanded entries and of their time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Speeds(Vec<(f64, f64)>);
+pub struct MovePlanner {
+    /// Per member, the consecutive pieces in which it has been slow.
+    slow_piece_counts: Vec<u32>,
+    /// The time that an even load would have saved since it last was even.
+    lost_nanos: f64,
+}
 
-impl Speeds {
+impl MovePlanner {
     /// Whether a commit of this epoch has timed the members.
-    pub fn is_known(&self) -> bool {
-        !self.0.is_empty()
+    pub fn is_active(&self) -> bool {
+        !self.slow_piece_counts.is_empty()
     }
 
-    /// Returns the speed of each timed member as a share of the median, or 1 unless it is clearly slow.
+    /// Returns the new speed factors: 1, or the share of the median speed that a clearly slow member has.
     fn record_efforts(
         &mut self,
         efforts: &[(u32, Effort)],
         thread_counts: &[f64],
-    ) -> Vec<Option<f64>> {
-        self.0.resize(thread_counts.len(), (0.0, 0.0));
-        for &(member, effort) in efforts {
-            let (count, micros) = &mut self.0[member as usize];
-            *count = SPEED_DECAY * *count + effort.entry_count as f64;
-            *micros = SPEED_DECAY * *micros + effort.micros as f64;
-        }
-        let max_micros = self.0.iter().map(|it| it.1).fold(0.0, f64::max);
+    ) -> Vec<(u32, f64)> {
+        self.slow_piece_counts.resize(thread_counts.len(), 0);
+        let max_micros = efforts.iter().map(|it| it.1.micros).max().unwrap_or(0);
+        let max_count = efforts.iter().map(|it| it.1.entry_count).max().unwrap_or(0);
         // Fixed costs dominate the time of a member with few entries.
-        let speeds = self
-            .0
-            .iter()
-            .zip(thread_counts)
-            .map(|(&(count, micros), threads)| {
-                (count >= 1.0 && 16.0 * micros > max_micros).then(|| count / micros / threads)
-            });
-        let mut known = Vec::from_iter(speeds.clone().flatten());
-        known.sort_by(f64::total_cmp);
-        let compute_factor = |speed: f64| match speed / known[known.len() / 2] {
-            share if share < SLOW_SPEED_SHARE => share,
-            _ => 1.0,
-        };
-        speeds.map(|speed| speed.map(compute_factor)).collect()
+        let timed = (efforts.iter()).filter(|(_, it)| {
+            it.entry_count > 0 && 4 * it.micros > max_micros || 2 * it.entry_count > max_count
+        });
+        let speeds = timed.map(|&(member, effort)| {
+            let thread_micros = effort.micros.max(1) as f64 * thread_counts[member as usize];
+            (member, effort.entry_count as f64 / thread_micros)
+        });
+        let mut speeds = Vec::from_iter(speeds);
+        speeds.sort_by(|left, right| left.1.total_cmp(&right.1));
+        let median = speeds.get(speeds.len() / 2).map_or(1.0, |it| it.1);
+        speeds.retain_mut(|(member, speed)| {
+            let (share, count) = (
+                *speed / median,
+                &mut self.slow_piece_counts[*member as usize],
+            );
+            (*count, *speed) = match share < SLOW_SPEED_SHARE {
+                true => (*count + 1, share),
+                false => (0, 1.0),
+            };
+            *count == 0 || *count >= SLOW_PIECE_COUNT || share < URGENT_SPEED_SHARE
+        });
+        speeds
     }
 }
 
@@ -112,10 +127,16 @@ impl Loads {
         }
     }
 
-    fn is_even(&self) -> bool {
-        let mut members = self.deficits.iter().zip(&self.shares);
-        members
-            .all(|(deficit, share)| (-MAX_EXCESS * share..=MAX_DEFICIT * share).contains(deficit))
+    /// Returns the greatest excess of a member and the greatest deficit, as shares of what each should have.
+    fn measure_imbalance(&self) -> (f64, f64) {
+        let ratios = self
+            .deficits
+            .iter()
+            .zip(&self.shares)
+            .map(|(deficit, share)| deficit / share);
+        ratios.fold((0.0, 0.0), |(excess, deficit), ratio| {
+            (excess.max(-ratio), deficit.max(ratio))
+        })
     }
 }
 
@@ -190,6 +211,7 @@ impl Search {
     /// Plans the moves after a commit. Returns those of the `ready_shards` that should move now.
     pub(super) fn plan_moves(
         &mut self,
+        previous: LevelStep,
         report: ShardReport,
         mut ready_shards: Vec<u32>,
         tuning: &Tuning,
@@ -206,7 +228,9 @@ impl Search {
             || self.pieces.load.stored_bytes
                 > memory_shares::REBALANCING.compute_bytes(memory_limit);
         if !tuning.ignore_speeds {
-            let factors = self.speeds.record_efforts(&report.efforts, &thread_counts);
+            let factors = self
+                .move_planner
+                .record_efforts(&report.efforts, &thread_counts);
             self.balancer.set_speed_factors(factors);
         }
         let sizes = shards.iter().map(|shard| match is_memory_scarce {
@@ -214,9 +238,24 @@ impl Search {
             false => shard.recent_entry_count as f64,
         });
         let loads = Loads::new(sizes.collect(), self);
-        if self.moves.is_empty() && loads.is_even() {
+        let (excess, deficit) = loads.measure_imbalance();
+        let piece_micros = report.efforts.iter().map(|it| it.1.micros).max();
+        let mut piece_nanos = 1000.0 * piece_micros.unwrap_or(0) as f64;
+        let lost_nanos = &mut self.move_planner.lost_nanos;
+        *lost_nanos = (*lost_nanos + (excess.min(1.0) - TOLERATED_EXCESS) * piece_nanos).max(0.0);
+        // The keys' shares of a level drift, so shards move only once the excess has cost as much as that will.
+        let entry_count: u64 = shards.iter().map(|shard| shard.entry_count).sum();
+        let warming_nanos =
+            WARMING_NANOS_PER_ENTRY * entry_count as f64 / thread_counts.iter().sum::<f64>();
+        let is_due = !self.moves.is_empty()
+            || tuning.ignore_speeds
+            || excess > 1.0
+            || *lost_nanos > MOVE_NANOS + excess * warming_nanos;
+        if deficit < TOLERATED_DEFICIT && (excess < TOLERATED_EXCESS || !is_due) {
+            self.moves.set_targets(BTreeMap::new());
             return Vec::new();
         }
+        *lost_nanos = 0.0;
         // A shard that is still cold loses nothing by moving again.
         let mut order = Vec::from_iter(0..shards.len());
         order.sort_by_key(|&shard| !shards[shard].is_warming);

@@ -267,13 +267,13 @@ impl Search {
             return ready_shards;
         }
         // Each target takes as many shards as it can warm while it would wait for the others.
-        let piece_nanos = 1000.0
-            * report
-                .efforts
-                .iter()
-                .map(|it| it.1.micros)
-                .max()
-                .unwrap_or(0) as f64;
+        if previous.numbering.is_ranked() {
+            let remaining_share = 1.0 - f64::from(previous.to) / f64::from(WHOLE);
+            if previous.to < WHOLE && excess * remaining_share < RANKING_SHARE {
+                return Vec::new();
+            }
+            piece_nanos *= f64::from(WHOLE) / f64::from((previous.to - previous.from).max(1));
+        }
         let idle_shares =
             (loads.deficits.iter().zip(&loads.shares)).map(|(deficit, share)| deficit / share);
         let mut budgets =

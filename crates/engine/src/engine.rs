@@ -179,6 +179,7 @@ impl Participant for Engine {
     }
 
     fn request_stop(&self, leaving_members: &[u32]) {
+        tracing::info!(?leaving_members, "stopping at the next commit");
         *self.stop_request.lock() = Some(leaving_members.to_vec());
     }
 

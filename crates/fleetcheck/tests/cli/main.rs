@@ -13,6 +13,7 @@ mod concurrent_runs;
 mod confirmation;
 mod conformance;
 mod constants;
+mod copies;
 mod counterexamples;
 mod dashboard;
 mod delayed_requests;

@@ -124,7 +124,7 @@ fn a_run_survives_its_leader_a_reused_address_and_a_cloned_data_directory() {
 }
 
 #[test]
-fn a_worker_that_is_terminated_in_a_run_hands_its_shards_over() {
+fn a_worker_that_is_terminated_in_a_run_is_drained() {
     let (sandbox, options) = (Sandbox::new(OUTBOX), format!("{TINY} {FLAT}"));
     let expected = sandbox.check_model(&options, 0);
     let cluster = start_cluster(&sandbox);
@@ -138,8 +138,8 @@ fn a_worker_that_is_terminated_in_a_run_hands_its_shards_over() {
         let status = sandbox.run_command(&format!("cluster status {CLUSTER}"), 0);
         status.stdout.contains("leaving")
     });
-    // The leader's request follows its status. Without it, the search would end before a handover.
-    wait_until(|| (sandbox.read_file("worker-0.log")).contains("handing the shards over"));
+    // The leader's request follows its status. Without it, the search would end before a drain.
+    wait_until(|| (sandbox.read_file("worker-0.log")).contains("stopping at the next commit"));
     sandbox.set_breakpoint("flat/auditing", 0);
     assert!(workers[0].0.wait().unwrap().success());
     assert_contains(&sandbox.read_file("worker-0.log"), "left the cluster");

@@ -12,8 +12,8 @@ use crate::status::{EventKind, EvictionCause};
 
 /// A run whose members use more of their memory or disk space takes every worker that it can get.
 const MAX_RESOURCE_USE: f64 = 0.5;
-/// A join that cannot wait for a commit aborts the round after this share of the epoch's age, or
-/// after `MAX_STOP_TIMEOUT`. Some phases commit nothing for minutes.
+/// A join that cannot wait for a commit aborts the round after `MAX_STOP_TIMEOUT`, or if it doubles
+/// the members, after this share of the epoch's age. Some phases commit nothing for minutes.
 const STOP_TIMEOUT_SHARE: f64 = 0.25;
 const MAX_STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// This many newcomers for each member repeat a round faster than the members complete it.
@@ -100,7 +100,10 @@ impl ActiveRun {
         let is_join_due = !joiners.is_empty()
             && (needs_joiners || forecast.is_join_profitable(joiners.len()))
             && (is_doubling || epoch_age >= forecast.get_min_join_interval());
-        let timeout = epoch_age.mul_f64(STOP_TIMEOUT_SHARE).min(MAX_STOP_TIMEOUT);
+        let timeout = match is_doubling {
+            true => epoch_age.mul_f64(STOP_TIMEOUT_SHARE).min(MAX_STOP_TIMEOUT),
+            false => MAX_STOP_TIMEOUT,
+        };
         let has_timed_out =
             (self.epochs.stop.as_ref()).is_some_and(|it| now >= it.sent_at + timeout);
         let may_abort = joiners.len() >= ABORTING_GROWTH * member_count

@@ -146,10 +146,14 @@ pub fn needs_commit(search: &Search, step: LevelStep, problem: &Problem) -> bool
                 && search.pieces.load.max_busy_micros > MIN_BARRIERS_PER_COMMIT * barrier_micros
         }
     };
+    // Short levels commit for a move only once for each save, since a target needs that long to catch up.
+    let is_move_due = !search.moves.is_empty()
+        && !step.is_replay
+        && (search.saves.is_due || problem.tuning.ignore_speeds);
     step.to < WHOLE
         || !step.is_first
         || search.leaving_count.is_some()
-        || !search.moves.is_empty()
+        || is_move_due
         || is_long && search.ledger.sharding.width > 0
 }
 

@@ -206,6 +206,9 @@ impl Search {
             let targets = select_targets(self, &loads, &Vec::from_iter(0..shards.len()));
             self.moves.set_targets(targets);
         }
+        if !self.moves.is_empty() {
+            self.saves.set_due();
+        }
     }
 
     /// Plans the moves after a commit. Returns those of the `ready_shards` that should move now.

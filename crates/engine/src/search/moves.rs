@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::position::Position;
 use super::shard_map::ShardMap;
 
-/// A target that has caught up with no shard after this many commits has no room for its copies.
-const MAX_COMMIT_COUNT: u32 = 30;
+/// A target that has caught up with no shard after this many saves has no room for its copies.
+const MAX_SAVE_COUNT: u32 = 30;
 /// The members wait for the last runs in at most this many rounds.
 const MAX_ATTEMPT_COUNT: u32 = 50;
 
@@ -22,8 +22,9 @@ pub struct Moves {
     targets: BTreeMap<u32, u32>,
     /// The shards whose targets lacked only the last runs in the last round.
     ready_shards: Vec<u32>,
-    /// Per target, the commits since it has last caught up with a shard.
-    commit_counts: BTreeMap<u32, u32>,
+    /// Per target, the saves since it has last caught up with a shard.
+    save_counts: BTreeMap<u32, u32>,
+    last_saved: Position,
     /// The members that get no shard in this epoch, because they were late with one.
     refusers: BTreeSet<u32>,
 }
@@ -69,21 +70,20 @@ impl Moves {
         self.targets = targets;
     }
 
-    /// Takes the shards whose targets had caught up at a commit.
-    pub fn record_commit(&mut self, ready_shards: &[u32]) {
+    /// Takes the shards whose targets had caught up at a commit. The last save has written `saved`.
+    pub fn record_commit(&mut self, ready_shards: &[u32], saved: Position) {
+        let increment = u32::from(std::mem::replace(&mut self.last_saved, saved) != saved);
         let mut counts = BTreeMap::from_iter(self.targets.values().map(|&target| {
             (
                 target,
-                self.commit_counts.get(&target).map_or(1, |count| count + 1),
+                self.save_counts.get(&target).unwrap_or(&0) + increment,
             )
         }));
         (ready_shards.iter()).for_each(|shard| _ = counts.remove(&self.targets[shard]));
-        let late = counts
-            .iter()
-            .filter(|(_, count)| **count > MAX_COMMIT_COUNT);
+        let late = counts.iter().filter(|(_, count)| **count > MAX_SAVE_COUNT);
         self.refusers.extend(late.map(|(&target, _)| target));
         self.targets.retain(|_, it| !self.refusers.contains(it));
-        self.commit_counts = counts;
+        self.save_counts = counts;
     }
 
     /// Returns whether `shards` has any, which then move now.

@@ -146,14 +146,10 @@ pub fn needs_commit(search: &Search, step: LevelStep, problem: &Problem) -> bool
                 && search.pieces.load.max_busy_micros > MIN_BARRIERS_PER_COMMIT * barrier_micros
         }
     };
-    // Short levels commit for a move only once for each save, since a target needs that long to catch up.
-    let is_move_due = !search.moves.is_empty()
-        && !step.is_replay
-        && (search.saves.is_due || problem.tuning.ignore_speeds);
     step.to < WHOLE
         || !step.is_first
         || search.leaving_count.is_some()
-        || is_move_due
+        || !search.moves.is_empty() && !step.is_replay
         || is_long && search.ledger.sharding.width > 0
 }
 
@@ -193,6 +189,10 @@ impl SaveSchedule {
         let interval_micros = (tuning.checkpoint_interval_ms)
             .map_or(default_micros, |millis| millis.saturating_mul(1000));
         self.is_due = self.unsaved_micros >= interval_micros;
+    }
+
+    pub fn set_due(&mut self) {
+        self.is_due = true;
     }
 
     pub fn record_new_sharding(&mut self) {

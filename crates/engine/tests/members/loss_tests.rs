@@ -138,6 +138,7 @@ fn added_and_returning_members_take_load() {
     let returning = cluster.remove_member(1);
     cluster.run_levels(7);
     cluster.members.push(returning);
+    cluster.is_copying = true;
     cluster.add_member(|_| {});
     let summary = cluster.expect_result(&search_alone(&problem));
     let mean = summary.states.count / 4;

@@ -35,6 +35,8 @@ pub enum Hook {
     CollectGarbage,
     /// Gives the flat space new, random dictionaries before each level.
     RandomCodecs,
+    /// Clears the dictionaries of the flat space before the pieces of every third level.
+    ClearDictionaries,
     /// Samples the flat space whenever it has doubled, and moves it to each new key.
     ChangeKeys,
     /// Makes most levels of a random plan overrun.

@@ -121,6 +121,12 @@ impl Codec {
         })
     }
 
+    /// Empties the dictionaries, which invalidates all keys of the codecs that share them.
+    pub fn clear_dictionaries(&self) {
+        let dictionaries = self.parts.iter().filter_map(|it| it.dictionary.as_ref());
+        dictionaries.for_each(|dictionary| dictionary.clear_entries());
+    }
+
     /// Returns the bytes of the dictionaries of `codecs`, which may share some.
     pub fn sum_used_bytes<'a>(codecs: impl Iterator<Item = &'a Self>) -> usize {
         let parts = codecs.flat_map(|codec| &codec.parts);

@@ -145,6 +145,12 @@ impl Dictionary {
         self.entry_count.load(Relaxed)
     }
 
+    /// Frees all entries. No thread may use the dictionary meanwhile, or one of its ids afterwards.
+    pub fn clear_entries(&self) {
+        (self.table).store(Arc::new(Table::new(INITIAL_CAPACITY, self.masks.len())));
+        self.entry_count.store(0, Relaxed);
+    }
+
     pub fn get_used_bytes(&self) -> usize {
         size_of_val(&*self.table.load().slots)
             + (8 + size_of_val(&*self.masks)) * self.get_entry_count()

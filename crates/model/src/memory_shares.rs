@@ -51,8 +51,10 @@ pub const REBALANCING: Share = create_share(1, 8);
 
 /// The caches of all expanders.
 pub const CACHES: Share = create_share(1, 4);
-/// The dictionaries of the flat space, which cannot spill.
-pub const DICTIONARIES: Share = create_share(1, 8);
+/// The dictionaries of the flat space. A search that cannot clear them stops compressing at this size.
+pub const DICTIONARIES: Share = create_share(1, 4);
+/// From this size on, all shards become cold so that the dictionaries can be cleared.
+pub const CLEARED_DICTIONARIES: Share = create_share(1, 5);
 /// With less free memory, a member chooses a codec without waiting for the others.
 pub const MIN_FREE_WITHOUT_CODEC_CHOICE: Share = create_share(3, 4);
 /// The temporary copies of all threads that work on shards.

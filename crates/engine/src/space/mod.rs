@@ -83,6 +83,12 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     /// level may exist meanwhile; packed and encoded forms stay valid. Unless a change `is_due`, it is made
     /// only to stay within `available_bytes`.
     fn update_encoding(&self, _available_bytes: u64, _level: u32, _is_due: bool) {}
+    /// Returns the memory that [`Self::clear_dictionaries`] frees.
+    fn get_dictionary_bytes(&self) -> usize {
+        0
+    }
+    /// No entry may exist meanwhile, packed or in a table.
+    fn clear_dictionaries(&self) {}
     /// Returns `None` if an entry is a core followed by one word for its set.
     fn get_key_form(&self) -> Option<KeyForm<'_>> {
         None

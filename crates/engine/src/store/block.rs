@@ -5,8 +5,9 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use fleetcheck_flat::BlockBounds;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -132,6 +133,8 @@ struct BlockState {
 pub struct Block {
     pub header: BlockHeader,
     state: Mutex<BlockState>,
+    /// Of flat states, once a merge has decoded them.
+    pub bounds: OnceLock<BlockBounds>,
 }
 
 impl Block {
@@ -151,6 +154,7 @@ impl Block {
                 resident: Some(resident),
                 location: None,
             }),
+            bounds: OnceLock::new(),
         })
     }
 
@@ -159,7 +163,11 @@ impl Block {
             resident: None,
             location: Some((Arc::clone(file), offset)),
         });
-        Arc::new(Self { header, state })
+        Arc::new(Self {
+            header,
+            state,
+            bounds: OnceLock::new(),
+        })
     }
 
     pub fn get_row_count(&self) -> usize {

@@ -32,6 +32,10 @@ impl SharedBlock {
         })
     }
 
+    pub fn has_block(&self, block: &Arc<Block>) -> bool {
+        Arc::ptr_eq(&self.block, block)
+    }
+
     /// Returns the packed entries, of which the caller reads `entry_count`.
     fn load_entries<S: StateSpace>(
         &self,

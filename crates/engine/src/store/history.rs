@@ -23,7 +23,7 @@ use crate::space::StateSpace;
 const CHUNK_BYTES: usize = size_of::<ResidentChunk>() + 16;
 /// The memory of a section and of each of its blocks, besides their bytes.
 const SECTION_BYTES: usize = 200;
-const BLOCK_BYTES: usize = 120;
+const BLOCK_BYTES: usize = 160;
 
 struct ResidentChunk {
     level: u32,
@@ -53,6 +53,8 @@ pub struct History {
     chunk_length: usize,
     /// The index and the table of the last section of several levels that was read.
     last_table: Mutex<Option<(usize, Arc<LevelTable>)>>,
+    /// The block that the last piece ended in, with the row that follows the piece.
+    cut_block: Mutex<Option<(Arc<SharedBlock>, usize)>>,
 }
 
 impl History {
@@ -64,6 +66,7 @@ impl History {
             index_bytes: 0,
             chunk_length: get_chunk_length(space),
             last_table: Mutex::new(None),
+            cut_block: Mutex::new(None),
         }
     }
 
@@ -191,9 +194,19 @@ impl History {
         } else if let Some((section, _)) = self.sections.get(index)
             && section.levels.start == level
         {
+            let cut_block = &mut *self.cut_block.lock();
+            let previous = cut_block.take();
             slices.extend(section.blocks.iter().filter_map(|block| {
                 let range = select_overlap(block.get_row_count())?;
-                let source = ChunkSource::Saved(SharedBlock::new(block, None, range.len()));
+                let shared = match &previous {
+                    Some((shared, start)) if shared.has_block(block) && *start == range.start => {
+                        Arc::clone(shared)
+                    }
+                    _ => SharedBlock::new(block, None, block.get_row_count() - range.start),
+                };
+                *cut_block =
+                    (range.end < block.get_row_count()).then(|| (Arc::clone(&shared), range.end));
+                let source = ChunkSource::Saved(shared);
                 Some(ChunkSlice { source, range })
             }));
         }
@@ -254,6 +267,11 @@ impl History {
     /// Frees the resident copies of encoded levels.
     pub fn evict_encoded_levels(&mut self) {
         self.remove_resident(0..self.count_encoded_resident());
+    }
+
+    /// Frees the decoded rows that it keeps for later reads.
+    pub fn clear_cache(&mut self) {
+        (*self.last_table.get_mut(), *self.cut_block.get_mut()) = (None, None);
     }
 
     /// Returns the resident levels below `level_count` that the next section gets, each with its own totals.
@@ -371,7 +389,7 @@ impl History {
         self.remove_resident(self.count_resident_below(first_level)..self.resident.len());
         let removed = self.sections.drain(section_count..);
         self.index_bytes -= removed.map(|it| count_index_bytes(&it.0)).sum::<usize>();
-        *self.last_table.get_mut() = None;
+        self.clear_cache();
         for (level, entries, tally) in kept_levels {
             self.push_level((space, context), level, &entries, tally);
         }

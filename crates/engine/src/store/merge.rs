@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use fleetcheck_flat::{Merger, RankedRows, RowFormat};
+use fleetcheck_flat::{BlockBounds, Merger, RankedRows, RowFormat, SortedBlock};
 
 use super::Storage;
 use super::block::{Block, Section};
 use super::encoding::{
     decode_ranked_rows, encode_ranked_rows, estimate_row_bytes, get_block_length,
 };
-use crate::error::RoundResult;
+use crate::error::{RoundError, RoundResult};
 use crate::space::{KeyForm, StateSpace};
 
 /// More sections are merged in several passes.
@@ -57,10 +57,27 @@ impl<'a> SectionWriter<'a> {
     }
 }
 
+/// A block with the format in which it is decoded.
+struct StoredBlock<'a>(&'a Block, &'a RowFormat);
+
+impl SortedBlock for StoredBlock<'_> {
+    type Error = RoundError;
+
+    fn get_bounds(&self) -> Option<&BlockBounds> {
+        self.0.bounds.get()
+    }
+
+    fn decode_rows(self) -> RoundResult<RankedRows> {
+        let rows = decode_ranked_rows(self.0, self.1)?;
+        self.0.bounds.get_or_init(|| BlockBounds::new(&rows));
+        Ok(rows)
+    }
+}
+
 pub struct SectionMerger<'a, S> {
     space: &'a S,
     storage: &'a Storage,
-    format: RowFormat,
+    pub format: RowFormat,
     rank_length: usize,
 }
 
@@ -106,7 +123,7 @@ impl<'a, S: StateSpace> SectionMerger<'a, S> {
         ];
         let streams = sides.map(|(sections, format)| {
             Vec::from_iter(sections.iter().map(|section| {
-                (section.iterate_row_blocks()).map(move |block| decode_ranked_rows(block, format))
+                (section.iterate_row_blocks()).map(move |block| StoredBlock(block, format))
             }))
         });
         let row_bytes = WINDOW_FACTOR * estimate_row_bytes(&self.format);

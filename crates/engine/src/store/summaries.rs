@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use fleetcheck_flat::RowFormat;
+
 use super::block::Section;
 use super::history::History;
 use super::merge::SectionMerger;
@@ -18,6 +20,8 @@ pub struct Summaries {
     sections: Vec<Arc<Section>>,
     /// The first sections of the history, whose states `sections` hold.
     pub covered_count: usize,
+    /// That of flat `sections`. A scan converts other columns slowly, so they are merged again.
+    format: Option<RowFormat>,
 }
 
 impl Summaries {
@@ -26,6 +30,7 @@ impl Summaries {
         Self {
             sections: vec![Arc::new(section)],
             covered_count: history.get_section_count(),
+            format: None,
         }
     }
 
@@ -38,13 +43,23 @@ impl Summaries {
         .collect()
     }
 
+    /// Returns the rows of `history` that the next [`Self::compact_sections`] merges.
+    pub fn count_due_rows(&self, history: &History) -> u64 {
+        let sections = history.iterate_sections(self.covered_count);
+        match history.get_section_count() - self.covered_count > MAX_UNSUMMARIZED_COUNT {
+            true => sections.map(|section| section.count_rows()).sum(),
+            false => 0,
+        }
+    }
+
     /// Merges sections, if the list would be long otherwise. `merger` keeps no payloads.
     pub fn compact_sections(
         &mut self,
         history: &History,
         merger: &SectionMerger<impl StateSpace>,
     ) -> RoundResult {
-        if history.get_section_count() - self.covered_count <= MAX_UNSUMMARIZED_COUNT {
+        let has_other_format = (self.format.as_ref()).is_some_and(|it| *it != merger.format);
+        if self.count_due_rows(history) == 0 && !has_other_format {
             return Ok(());
         }
         let (sections, mut kept_count) = (self.list_sections(history), self.sections.len());
@@ -53,13 +68,14 @@ impl Summaries {
             .map(|it| it.count_rows())
             .sum();
         while let Some(last) = sections[..kept_count].last()
-            && last.count_rows() < MIN_SIZE_RATIO * row_count
+            && (has_other_format || last.count_rows() < MIN_SIZE_RATIO * row_count)
         {
             (kept_count, row_count) = (kept_count - 1, row_count + last.count_rows());
         }
         let summary = merger.unite_sections(&sections[kept_count..])?;
         self.sections.truncate(kept_count);
         self.sections.push(summary);
+        self.format = Some(merger.format.clone());
         self.covered_count = history.get_section_count();
         Ok(())
     }

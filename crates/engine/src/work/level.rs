@@ -14,7 +14,6 @@ use super::round::Round;
 use super::router::Destinations;
 use super::threads::ThreadState;
 use super::wire;
-use crate::CountChecksum;
 use crate::error::{Interruption, RoundResult, ensure};
 use crate::search::level_report::LevelReport;
 use crate::search::levels::Level;
@@ -26,11 +25,14 @@ use crate::store::OwnedShard;
 use crate::store::chunk::ChunkSlice;
 use crate::store::inbox::Channel;
 use crate::store::memory::{MemoryAccount, Pressure};
+use crate::{CountChecksum, Hook};
 
 /// A search on a single shard ends its round after about this many entries, so that it reports
 /// progress, plans and saves checkpoints.
 const MAX_NARROW_ENTRIES: u64 = 1 << 14;
 const MAX_NARROW_TIME: std::time::Duration = std::time::Duration::from_millis(20);
+/// Other runs can lower the available memory to 0, which must not clear the dictionaries in every piece.
+const MIN_CLEARED_BYTES: u64 = 4 << 20;
 
 /// Closes `level` of `shard`. Returns it with its entries. If it
 /// `may_pause`, it returns `None` when garbage should be collected first.
@@ -55,6 +57,36 @@ fn close_level<S: StateSpace>(
     let closed = states.close_level(context, level, false)?;
     states.spill_if_over_budget(context)?;
     Ok(Some(closed))
+}
+
+/// Clears the dictionaries if they have outgrown their share. They then hold only the values of later pieces.
+fn bound_dictionaries<S: StateSpace>(round: &mut Round<S>, step: LevelStep) -> RoundResult {
+    let Destinations {
+        space,
+        shards,
+        budget,
+        ..
+    } = round.destinations;
+    let max_bytes = memory_shares::CLEARED_DICTIONARIES.compute_bytes(budget.get_available_bytes());
+    let (bytes, hooks) = (
+        space.get_dictionary_bytes() as u64,
+        &space.get_compiled().problem.hooks,
+    );
+    let is_due = bytes > max_bytes.max(MIN_CLEARED_BYTES)
+        || bytes > 0 && hooks.contains(Hook::ClearDictionaries) && step.level % 3 == 2;
+    // A deep search would rebuild its archive.
+    if !is_due
+        || shards.storage.directory.is_none()
+        || shards.map.shards.len() == 1
+        || !shards.retired.is_empty()
+    {
+        return Ok(());
+    }
+    tracing::debug!(step.level, bytes, "clearing the dictionaries");
+    round.visit_shards(|state, shard| shard.states.lock().release_entries(&mut state.context))?;
+    (round.threads.pool.iterate_states()).for_each(|state| state.frontier = None);
+    space.clear_dictionaries();
+    Ok(())
 }
 
 /// Lets the space change the form of entries, unless a shard still holds some.
@@ -196,6 +228,7 @@ pub fn explore_piece<S: StateSpace>(
 ) -> RoundResult<LevelReport> {
     let destinations = round.destinations;
     let (shards, level) = (destinations.shards, step.level);
+    bound_dictionaries(round, step)?;
     update_encoding(destinations, step);
     let mut inserted = Level::default();
     for shard in &shards.owned {

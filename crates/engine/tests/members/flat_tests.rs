@@ -140,7 +140,11 @@ fn a_view_keeps_the_first_state_of_each_key_at_any_depth_on_any_members() {
     let level_counts = count_sequential_levels(&*problem.model);
     assert_eq!(level_counts.len(), 71);
     assert_eq!(expected.level_counts, Some(level_counts));
-    (problem.hooks.enabled).extend([Hook::RandomCodecs, Hook::ChangeKeys]);
+    (problem.hooks.enabled).extend([
+        Hook::RandomCodecs,
+        Hook::ChangeKeys,
+        Hook::ClearDictionaries,
+    ]);
     problem.full_width = true;
     // The fault hits each ranking round.
     for round_count in 5..13 {

@@ -50,7 +50,7 @@ fn a_shard_larger_than_the_memory_limit_is_searched_within_it() {
 fn create_cold_problem() -> Problem {
     let mut problem = skew_shards(create_counters(FAILING_LIVENESS, Tuning::default()));
     problem.hooks.spill_threshold = Some(32 << 10);
-    problem.hooks.enabled.push(Hook::RandomCodecs);
+    (problem.hooks.enabled).extend([Hook::RandomCodecs, Hook::ClearDictionaries]);
     problem
 }
 

@@ -3,6 +3,7 @@
 //! A block is a [`BlockHeader`], the compressed states, and the compressed payloads. The states are the values of each
 //! ranked column and then the keys. Values and payloads are cut into byte planes, each of which compresses by itself.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -10,12 +11,14 @@ use zstd::bulk::{Compressor, Decompressor};
 
 use super::{Column, RankedRows, RowFormat};
 use crate::codec::split_at_words;
-use crate::{Rows, create_mask};
+use crate::{create_mask, get_width, run_vectorized};
 
 const COMPRESSION_LEVEL: i32 = 1;
 /// A shorter part does not repay entropy tables of its own.
 const MIN_FRAME_BYTES: usize = 1024;
-const MAX_VARINT_BYTES: usize = 10;
+/// The low 3 bits of a word of a key are the number of its further bytes. With this number, 8 whole bytes follow.
+const LONG_WORD_TAG: u64 = 7;
+const MAX_WORD_BYTES: usize = 9;
 
 #[derive(Serialize, Deserialize)]
 struct BlockHeader {
@@ -27,6 +30,31 @@ struct BlockHeader {
     /// Of the states and of the payloads.
     uncompressed_lengths: [usize; 2],
     compressed_state_length: usize,
+}
+
+/// Writes `value` to the start of `bytes`, and returns its length. Unlike a varint, it needs no unpredictable branch.
+#[inline(always)]
+fn write_word(value: u64, bytes: &mut [u8]) -> usize {
+    let tag = u64::from(get_width(value) + 2) / 8;
+    if tag >= LONG_WORD_TAG {
+        bytes[0] = LONG_WORD_TAG as u8;
+        bytes[1..].copy_from_slice(&value.to_le_bytes());
+        return MAX_WORD_BYTES;
+    }
+    bytes[..8].copy_from_slice(&(value << 3 | tag).to_le_bytes());
+    tag as usize + 1
+}
+
+/// The inverse of [`write_word`].
+#[inline(always)]
+fn read_word(bytes: &[u8; MAX_WORD_BYTES]) -> (u64, usize) {
+    let [tagged, long] = [&bytes[..8], &bytes[1..]]
+        .map(bytemuck::pod_read_unaligned)
+        .map(u64::from_le);
+    match tagged & 7 {
+        LONG_WORD_TAG => (long, MAX_WORD_BYTES),
+        tag => ((tagged & u64::MAX >> (56 - 8 * tag)) >> 3, tag as usize + 1),
+    }
 }
 
 /// Compresses consecutive parts, in one frame for each that is large.
@@ -47,42 +75,44 @@ impl FrameWriter<'_> {
         }
     }
 
-    /// Writes each column of `rows` as a mask of the planes that are not 0, and those planes. With `is_sorted`, a
-    /// word is replaced by its XOR with the one above it.
-    fn write_planes(&mut self, rows: Rows<&[u64]>, is_sorted: bool) {
-        let mut words = Vec::new();
-        for column in 0..rows.stride {
-            let mut previous = 0;
-            words.clear();
-            words.extend(rows.iterate_column(column).map(|word| {
-                word ^ std::mem::replace(&mut previous, if is_sorted { word } else { 0 })
-            }));
-            let used_bytes = words.iter().fold(0, |bits, word| bits | word).to_le_bytes();
-            let planes = (0..8).filter(|&plane| used_bytes[plane] != 0);
-            (self.pending).push(planes.clone().fold(0, |mask, plane| mask | 1 << plane));
-            for plane in planes {
-                (self.pending).extend(words.iter().map(|word| (word >> (8 * plane)) as u8));
-                self.end_part(MIN_FRAME_BYTES);
-            }
+    /// Writes a mask of the byte planes of `words` that are not 0, and those planes.
+    fn write_planes(&mut self, words: &[u64]) {
+        let used_bytes = words.iter().fold(0, |bits, word| bits | word).to_le_bytes();
+        let planes = (0..8).filter(|&plane| used_bytes[plane] != 0);
+        (self.pending).push(planes.clone().fold(0, |mask, plane| mask | 1 << plane));
+        for plane in planes {
+            (self.pending).extend(words.iter().map(|word| (word >> (8 * plane)) as u8));
+            self.end_part(MIN_FRAME_BYTES);
         }
     }
 
-    /// Writes the words of each key as varints: differences from the previous key up to the first that is not 0.
-    fn write_keys(&mut self, keys: Rows<&[u64]>) {
-        let mut previous = &vec![0; keys.stride][..];
-        for key in keys.words.chunks_exact(keys.stride) {
-            let mut is_tied = true;
-            for (&word, &previous) in key.iter().zip(previous) {
-                let mut value = if is_tied { word - previous } else { word };
-                is_tied &= value == 0;
-                while value >= 0x80 {
-                    self.pending.push(value as u8 | 0x80);
-                    value >>= 7;
-                }
-                self.pending.push(value as u8);
-            }
-            previous = key;
+    /// Writes each word of the values of `column`, after an XOR with the previous value.
+    fn write_values(&mut self, column: &Column) {
+        let values = column.view_values();
+        for index in 0..values.stride {
+            let (words, mut previous) = (values.iterate_column(index), 0);
+            self.write_planes(&Vec::from_iter(
+                words.map(|it| it ^ std::mem::replace(&mut previous, it)),
+            ));
         }
+    }
+
+    /// Writes each word of the keys. Up to the first word that differs from the previous key, that is the difference.
+    fn write_keys(&mut self, keys: &[Vec<u64>]) {
+        let mut is_tied = vec![true; keys[0].len()];
+        let mut bytes = vec![0; MAX_WORD_BYTES * is_tied.len()];
+        for words in keys {
+            let (mut previous, mut end) = (0, 0);
+            for (&word, is_tied) in words.iter().zip(&mut is_tied) {
+                let value = word - select_unpredictable(*is_tied, previous, 0);
+                (previous, *is_tied) = (word, *is_tied & (value == 0));
+                end += write_word(value, &mut bytes[end..end + MAX_WORD_BYTES]);
+            }
+            self.pending.extend_from_slice(&bytes[..end]);
+            self.end_part(MIN_FRAME_BYTES);
+        }
+        // It lets the reader load the longest form of each word.
+        self.pending.extend([0; MAX_WORD_BYTES]);
     }
 
     /// Returns the frames so far, and the length of their contents.
@@ -94,61 +124,35 @@ impl FrameWriter<'_> {
 }
 
 /// The inverse of [`FrameWriter::write_planes`].
-fn read_planes(
-    bytes: &mut &[u8],
-    (row_count, stride): (usize, usize),
-    is_sorted: bool,
-) -> Option<Vec<u64>> {
-    let (mut rows, mut words) = (vec![0; row_count * stride], vec![0; row_count]);
-    for column in 0..stride {
-        let mask = *bytes.split_off_first()?;
-        words.fill(0);
-        for plane in (0..8).filter(|plane| mask >> plane & 1 == 1) {
-            for (word, &byte) in words.iter_mut().zip(bytes.split_off(..row_count)?) {
-                *word |= u64::from(byte) << (8 * plane);
-            }
-        }
-        let mut previous = 0;
-        for (row, word) in rows.chunks_exact_mut(stride).zip(&words) {
-            row[column] = word ^ previous;
-            previous = if is_sorted { row[column] } else { 0 };
-        }
+fn read_planes(bytes: &mut &[u8], word_count: usize) -> Option<Vec<u64>> {
+    let (mask, mut words) = (*bytes.split_off_first()?, vec![0; word_count]);
+    for plane in (0..8).filter(|plane| mask >> plane & 1 == 1) {
+        let pairs = words.iter_mut().zip(bytes.split_off(..word_count)?);
+        run_vectorized(
+            #[inline(always)]
+            || pairs.for_each(|(word, &byte)| *word |= u64::from(byte) << (8 * plane)),
+        );
     }
-    Some(rows)
-}
-
-#[inline(always)]
-fn read_varint(bytes: &mut &[u8]) -> Option<u64> {
-    let mut value = 0;
-    for shift in (0..64).step_by(7) {
-        let byte = *bytes.split_off_first()?;
-        value |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(value);
-        }
-    }
-    None
+    Some(words)
 }
 
 /// The inverse of [`FrameWriter::write_keys`]. Returns `None` unless the keys ascend strictly.
-fn read_keys(mut bytes: &[u8], keys: Rows<&mut [u64]>) -> Option<()> {
-    let mut previous = vec![0_u64; keys.stride];
-    for (index, key) in keys.words.chunks_exact_mut(keys.stride).enumerate() {
-        let mut is_tied = true;
-        for (word, previous) in key.iter_mut().zip(&mut previous) {
-            let value = read_varint(&mut bytes)?;
-            *word = value.checked_add(if is_tied { *previous } else { 0 })?;
-            is_tied &= value == 0;
-            *previous = *word;
-        }
-        if is_tied && index > 0 {
-            return None;
+fn read_keys(bytes: &[u8], keys: &mut [Vec<u64>]) -> Option<()> {
+    let (mut is_tied, mut has_overflow, mut end) = (vec![true; keys[0].len()], false, 0);
+    for words in keys {
+        let mut previous = 0;
+        for (word, is_tied) in words.iter_mut().zip(&mut is_tied) {
+            let (value, length) = read_word(bytes.get(end..)?.first_chunk()?);
+            *word = value.wrapping_add(select_unpredictable(*is_tied, previous, 0));
+            has_overflow |= *word < value;
+            (previous, *is_tied, end) = (*word, *is_tied & (value == 0), end + length);
         }
     }
-    bytes.is_empty().then_some(())
+    (bytes.len() == end + MAX_WORD_BYTES && !has_overflow && !is_tied[1..].contains(&true))
+        .then_some(())
 }
 
-/// Reads the `size` values or the width of `column`. Returns `None` unless the values ascend and lie in its bits.
+/// Reads the `size` values or the width of `column`. Returns `None` unless the values ascend.
 fn read_column(bytes: &mut &[u8], column: &mut Column, size: u32, row_count: usize) -> Option<()> {
     if !column.is_ranked {
         column.width = size;
@@ -158,15 +162,24 @@ fn read_column(bytes: &mut &[u8], column: &mut Column, size: u32, row_count: usi
     if !(1..=row_count).contains(&value_count) {
         return None;
     }
-    column.set_values(read_planes(bytes, (value_count, length), true)?);
-    let values = column.view_values();
-    let is_masked =
-        (split_at_words(column.bits.clone()).zip((0..length).rev())).all(|(bits, it)| {
-            let used_bits = values.iterate_column(it).fold(0, |used, word| used | word);
-            used_bits & !(create_mask(bits.len() as u32) << (bits.start % 64)) == 0
-        });
-    let is_sorted = (values.words.chunks_exact(length)).is_sorted_by(|left, right| left < right);
-    (is_masked && is_sorted).then_some(())
+    let mut values = vec![0; value_count * length];
+    for (index, bits) in Vec::from_iter(split_at_words(column.bits.clone()))
+        .into_iter()
+        .rev()
+        .enumerate()
+    {
+        let (mask, mut previous) = (create_mask(bits.len() as u32) << (bits.start % 64), 0);
+        for (value, word) in values
+            .chunks_exact_mut(length)
+            .zip(read_planes(bytes, value_count)?)
+        {
+            previous ^= word;
+            value[index] = previous & mask;
+        }
+    }
+    let is_sorted = (values.chunks_exact(length)).is_sorted_by(|left, right| left < right);
+    column.set_values(values);
+    is_sorted.then_some(())
 }
 
 /// The compression contexts of one thread, which allocate at their first use.
@@ -201,15 +214,17 @@ impl BlockCodec {
         let rows = RankedRows::concatenate(&[(rows, range)], &rows.format);
         let mut writer = self.create_writer();
         for column in rows.columns.iter().filter(|column| column.is_ranked) {
-            writer.write_planes(column.view_values(), true);
+            writer.write_values(column);
         }
         writer.end_part(MIN_FRAME_BYTES);
-        writer.write_keys(Rows::new(&rows.keys, rows.key_length));
+        writer.write_keys(&rows.keys);
         let (states, state_length) = writer.take_frames();
-        writer.write_planes(Rows::new(&rows.payloads, rows.format.payload_length), false);
+        rows.payloads
+            .iter()
+            .for_each(|words| writer.write_planes(words));
         let (payloads, payload_length) = writer.take_frames();
         let get_size = |column: &Column| match column.is_ranked {
-            true => column.view_values().get_row_count() as u32,
+            true => column.get_value_count() as u32,
             false => column.width,
         };
         let header = BlockHeader {
@@ -249,7 +264,7 @@ impl BlockCodec {
         };
         let (mut columns, [state_length, payload_length]) =
             (format.list_columns(), header.uncompressed_lengths);
-        let max_word_bytes = MAX_VARINT_BYTES * (row_count + 1);
+        let max_word_bytes = MAX_WORD_BYTES * (row_count + 1);
         if header.column_sizes.len() != columns.len()
             || state_length > max_word_bytes * (format.word_count + 2 * columns.len())
         {
@@ -260,11 +275,13 @@ impl BlockCodec {
             read_column(states, column, size, row_count)?;
         }
         let mut rows = RankedRows::new(format, columns, row_count);
-        read_keys(states, Rows::new(&mut rows.keys, rows.key_length))?;
+        read_keys(states, &mut rows.keys)?;
         if let stride @ 1.. = rows.format.payload_length {
             let length = Some(payload_length).filter(|&it| it <= max_word_bytes * stride)?;
             let payloads = &mut &self.decompress_frames(payloads, length)?[..];
-            rows.payloads = read_planes(payloads, (row_count, stride), false)?;
+            for words in &mut rows.payloads {
+                *words = read_planes(payloads, row_count)?;
+            }
         }
         rows.has_valid_codes().then_some(rows)
     }
@@ -273,14 +290,20 @@ impl BlockCodec {
 impl RankedRows {
     /// Whether every code has a value, and no key has other bits.
     fn has_valid_codes(&self) -> bool {
-        let keys = Rows::new(&self.keys[..], self.key_length);
-        let mut words = self.columns.chunk_by(|left, right| left.word == right.word);
-        words.all(|columns| {
-            let mask = create_mask(columns.iter().map(|column| column.width).sum());
-            (keys.iterate_column(columns[0].word)).fold(0, |bits, word| bits | word) <= mask
-        }) && self.columns.iter().filter(|it| it.is_ranked).all(|column| {
-            let value_count = column.view_values().get_row_count() as u64;
-            (column.iterate_codes(keys)).fold(true, |is_valid, it| is_valid & (it < value_count))
-        })
+        run_vectorized(
+            #[inline(always)]
+            || {
+                let mut is_valid = true;
+                for (words, width) in self.keys.iter().zip(self.list_key_widths()) {
+                    is_valid &=
+                        words.iter().fold(0, |bits, word| bits | word) <= create_mask(width);
+                }
+                for column in self.columns.iter().filter(|column| column.is_ranked) {
+                    let codes = column.iterate_codes((self, 0..self.get_row_count()));
+                    is_valid &= codes.fold(0, u64::max) < column.get_value_count() as u64;
+                }
+                is_valid
+            },
+        )
     }
 }

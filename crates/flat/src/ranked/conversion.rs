@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use super::order::{NumberSet, sort_indexes};
+use super::order::sort_indexes;
 use super::{Column, RankedRows, RowFormat};
 use crate::dictionary::{Dictionary, DictionaryScratch};
 use crate::{Codec, Rows, get_width};
@@ -53,6 +53,43 @@ fn intern_values(column: &Column, dictionary: &Dictionary) -> Vec<u32> {
     ids
 }
 
+/// Gives `column` the values of `ids` in `dictionary`. Returns a number for each id, and the code of each number.
+fn rank_ids(
+    column: &mut Column,
+    dictionary: &Dictionary,
+    ids: impl ExactSizeIterator<Item = u64>,
+) -> (Vec<u32>, Vec<u32>) {
+    // A hash table of ids and their numbers. Ids are dense and not 0, so those of a small dictionary never collide.
+    let slot_count = (dictionary.get_entry_count() + 1).min(2 * ids.len());
+    let mut slots = vec![(0_u32, 0_u32); slot_count.next_power_of_two()];
+    let (mask, mut distinct_ids) = (slots.len() - 1, Vec::new());
+    let step = (mask as f64 * 0.618) as usize | 1;
+    let numbers = Vec::from_iter(ids.map(|id| {
+        let mut index = id as usize & mask;
+        while slots[index].0 != id as u32 {
+            if slots[index].0 == 0 {
+                slots[index] = (id as u32, distinct_ids.len() as u32);
+                distinct_ids.push(id as u32);
+            } else {
+                index = (index + step) & mask;
+            }
+        }
+        slots[index].1
+    }));
+    let (mut values, mut sorted_values) = (Vec::new(), Vec::new());
+    dictionary.append_reversed_values(&distinct_ids, &mut values);
+    let values = Rows::new(&values[..], column.get_words().len());
+    let mut order = Vec::from_iter(values.words.chunks_exact(values.stride).zip(0..));
+    order.sort_unstable_by(|left, right| left.0.cmp(right.0));
+    let mut codes = vec![0; order.len()];
+    for ((value, number), code) in order.into_iter().zip(0..) {
+        sorted_values.extend_from_slice(value);
+        codes[number as usize] = code;
+    }
+    column.set_values(sorted_values);
+    (numbers, codes)
+}
+
 impl RankedRows {
     /// Sorts `rows`, which are keys of `codec` followed by payloads. Also returns the former index of each row.
     pub fn sort_keys(codec: &Codec, rows: Rows<&[u64]>) -> (Self, Vec<u32>) {
@@ -61,7 +98,7 @@ impl RankedRows {
             true => Self::rank_keys(codec, rows, format),
             false => Self::rank_states(rows.split_batches(1).map(|it| it.words.into()), format),
         };
-        let indexes = sort_indexes(Rows::new(&ranked.keys, ranked.key_length));
+        let indexes = sort_indexes(&ranked.keys, &ranked.list_key_widths(), false);
         ranked.select_rows(&indexes);
         (ranked, indexes)
     }
@@ -80,61 +117,50 @@ impl RankedRows {
 
     /// Keeps the order of `rows`. `codec` has the columns of `format`.
     fn rank_keys(codec: &Codec, rows: Rows<&[u64]>, format: RowFormat) -> Self {
-        let mut columns = format.list_columns();
-        let mut translations = Vec::new();
+        let (mut columns, mut translations) = (format.list_columns(), Vec::new());
+        let iterate_column = |index: usize| {
+            rows.words
+                .chunks_exact(rows.stride)
+                .map(move |row| row[index])
+        };
         for (column, (index, part)) in columns.iter_mut().zip(codec.parts.iter().enumerate().rev())
         {
-            let Some(dictionary) = &part.dictionary else {
-                column.width = get_width(rows.iterate_column(index).fold(0, |bits, it| bits | it));
-                translations.push((index, None));
-                continue;
-            };
-            let ids = NumberSet::new(rows.iterate_column(index), dictionary.get_entry_count() + 1);
-            let (mut values, mut sorted_values) = (Vec::new(), Vec::new());
-            dictionary.append_reversed_values(&ids.list_members(), &mut values);
-            let values = Rows::new(&values[..], column.get_words().len());
-            let (order, mut codes) = (sort_indexes(values), vec![0_u32; values.get_row_count()]);
-            (order.iter().zip(0..)).for_each(|(&index, code)| codes[index as usize] = code);
-            values.gather_rows(&order, &mut sorted_values);
-            column.set_values(sorted_values);
-            translations.push((index, Some((ids, codes))));
+            let values = iterate_column(index);
+            if part.dictionary.is_none() {
+                column.width = get_width(values.clone().fold(0, |bits, it| bits | it));
+            }
+            translations.push((
+                index,
+                part.dictionary
+                    .as_ref()
+                    .map(|it| rank_ids(column, it, values)),
+            ));
         }
         let mut ranked = Self::new(format, columns, rows.get_row_count());
-        // A batch stays in the cache for all its columns.
-        let (key_length, mut remaining_keys) = (ranked.key_length, &mut ranked.keys[..]);
-        for rows in rows.split_batches(rows.stride) {
-            let keys = remaining_keys.split_off_mut(..rows.get_row_count() * key_length);
-            let keys = keys.expect("every row has a key");
-            for (column, (index, translation)) in ranked.columns.iter().zip(&translations) {
-                let (keys, values) = (
-                    Rows::new(&mut *keys, key_length),
-                    rows.iterate_column(*index),
-                );
-                match translation {
-                    None => column.insert_codes(keys, values),
-                    Some((ids, codes)) => {
-                        let get_code = |id| codes[ids.count_members_below(id)].into();
-                        column.insert_codes(keys, values.map(get_code));
-                    }
+        for (column, (index, translation)) in ranked.columns.iter().zip(translations) {
+            match translation {
+                None => column.insert_codes(&mut ranked.keys, 0, iterate_column(index)),
+                Some((numbers, codes)) => {
+                    let codes = numbers.iter().map(|&number| codes[number as usize].into());
+                    column.insert_codes(&mut ranked.keys, 0, codes);
                 }
             }
-            if rows.stride > codec.get_column_count() {
-                for row in rows.words.chunks_exact(rows.stride) {
-                    ranked.payloads.extend(&row[codec.get_column_count()..]);
-                }
-            }
+        }
+        for (words, index) in ranked.payloads.iter_mut().zip(codec.get_column_count()..) {
+            words.extend(iterate_column(index));
         }
         ranked
     }
 
     /// Writes the payload of each row in `range` to the end of a row of `rows`.
     fn write_payloads(&self, range: Range<usize>, rows: Rows<&mut [u64]>) {
-        let (payloads, length) = (self.get_payloads(range), self.format.payload_length);
-        for offset in 0..length {
+        for (words, index) in self
+            .payloads
+            .iter()
+            .zip(rows.stride - self.payloads.len()..)
+        {
             let targets = rows.words.chunks_exact_mut(rows.stride);
-            for (row, payload) in targets.zip(payloads.chunks_exact(length)) {
-                row[rows.stride - length + offset] = payload[offset];
-            }
+            (targets.zip(&words[range.clone()])).for_each(|(row, word)| row[index] = *word);
         }
     }
 
@@ -187,7 +213,7 @@ impl RankedRows {
             let start = rows.len();
             rows.resize(start + range.len() * stride, 0);
             for (index, (column, ids)) in columns.iter().enumerate() {
-                let codes = column.iterate_codes(self.view_keys(range.clone()));
+                let codes = column.iterate_codes((self, range.clone()));
                 let pairs = rows[start..].chunks_exact_mut(stride).zip(codes);
                 match ids {
                     None => pairs.for_each(|(row, code)| row[index] = code),

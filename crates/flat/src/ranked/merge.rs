@@ -1,41 +1,133 @@
 //! The union and the difference of sorted streams of rows, in memory that does not depend on their lengths.
 
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::iter::Peekable;
 
-use super::order::{NumberSet, gallop, sort_indexes};
-use super::{Column, RankedRows, RowFormat};
-use crate::{Rows, create_mask, get_width, specialize_constant};
+use super::order::{compare_keys, gallop, sort_indexes};
+use super::{Column, RankedRows, RowFormat, Slice};
+use crate::{create_mask, get_width};
 
 /// The translation of a value that the other rows lack.
 const ABSENT: u32 = u32::MAX;
+/// The bounds of a block have the most significant words of a state, up to this many.
+const MAX_BOUND_WORDS: usize = 8;
 
-type Slice<'a> = (&'a RankedRows, Range<usize>);
+/// The leading words of the first and of the last state of a block.
+pub struct BlockBounds([Box<[u64]>; 2]);
+
+impl BlockBounds {
+    /// `rows` is not empty.
+    pub fn new(rows: &RankedRows) -> Self {
+        Self([0, rows.get_row_count() - 1].map(|index| {
+            (rows
+                .get_reversed_state(index)
+                .into_iter()
+                .take(MAX_BOUND_WORDS))
+            .collect()
+        }))
+    }
+}
+
+/// A block that is not empty. A merge need not decode an excluded one if it knows its bounds.
+pub trait SortedBlock {
+    type Error;
+    fn get_bounds(&self) -> Option<&BlockBounds>;
+    fn decode_rows(self) -> Result<RankedRows, Self::Error>;
+}
+
+/// Returns the codes of the ranked column `index` that `slice` has, ascending.
+fn list_used_codes(index: usize, slice: Slice) -> Vec<u32> {
+    let column = &slice.0.columns[index];
+    let mut is_used = vec![false; column.get_value_count()];
+    (column.iterate_codes(slice)).for_each(|code| is_used[code as usize] = true);
+    let (mut codes, mut count) = (vec![0; is_used.len()], 0);
+    for (code, is_used) in (0..).zip(is_used) {
+        codes[count] = code;
+        count += usize::from(is_used);
+    }
+    codes.truncate(count);
+    codes
+}
 
 /// Gives `column`, which has `index`, the values that `slices` use. Returns for each slice the new code by its old one.
 fn unite_values(column: &mut Column, index: usize, slices: &[Slice]) -> Vec<Vec<u32>> {
     let (mut translations, mut used) = (Vec::new(), Vec::new());
-    for (slice_index, (rows, range)) in slices.iter().enumerate() {
-        let source = &rows.columns[index];
-        let value_count = source.view_values().get_row_count();
-        let codes = source.iterate_codes(rows.view_keys(range.clone()));
-        let codes = NumberSet::new(codes, value_count).list_members();
-        used.extend(
-            (codes.into_iter()).map(|code| (source.get_value(code as usize), slice_index, code)),
+    for (slice, slice_index) in slices.iter().zip(0_u32..) {
+        let (source, codes) = (
+            &slice.0.columns[index],
+            list_used_codes(index, slice.clone()),
         );
-        translations.push(vec![ABSENT; value_count]);
+        used.extend(
+            (codes.iter()).map(|&code| (source.get_value(code as usize), slice_index, code)),
+        );
+        translations.push(vec![ABSENT; source.get_value_count()]);
     }
-    // A stable sort merges the ascending values of the slices.
-    used.sort_by_key(|&(value, ..)| value);
-    let mut values = Vec::new();
-    for (equal, new_code) in used.chunk_by(|left, right| left.0 == right.0).zip(0..) {
+    if slices.len() > 1 {
+        // A stable sort merges the ascending values of the slices.
+        used.sort_by_key(|&(value, ..)| value);
+    }
+    let mut values = Vec::with_capacity(used.len() * column.get_words().len());
+    let groups = used.chunk_by(|left, right| left.1 != right.1 && left.0.iter().eq(right.0));
+    for (equal, new_code) in groups.zip(0..) {
         values.extend_from_slice(equal[0].0);
         for &(_, slice_index, code) in equal {
-            translations[slice_index][code as usize] = new_code;
+            translations[slice_index as usize][code as usize] = new_code;
         }
     }
+    values.shrink_to_fit();
     column.set_values(values);
     translations
+}
+
+/// Returns the keys that the rows of `slice` would have in `target`, and whether each has a value that `target` lacks.
+fn translate_keys(slice: Slice, target: &RankedRows) -> (Vec<Vec<u64>>, Vec<bool>) {
+    let row_count = slice.1.len();
+    let (mut keys, mut is_absent) = (
+        vec![vec![0; row_count]; target.keys.len()],
+        vec![false; row_count],
+    );
+    for (index, (column, source)) in target.columns.iter().zip(&slice.0.columns).enumerate() {
+        let (codes, mask) = (
+            source.iterate_codes(slice.clone()),
+            create_mask(column.width),
+        );
+        let mark_code = |(code, is_absent): (u64, &mut bool)| {
+            *is_absent |= code > mask;
+            code & mask
+        };
+        if !column.is_ranked {
+            column.insert_codes(&mut keys, 0, codes.zip(&mut is_absent).map(mark_code));
+            continue;
+        }
+        let (mut new_codes, mut position) = (vec![ABSENT; source.get_value_count()], 0);
+        let value_count = column.get_value_count();
+        for code in list_used_codes(index, slice.clone()) {
+            let value = source.get_value(code as usize);
+            position = gallop(position, value_count, |it| column.get_value(it) < value);
+            if position < value_count && column.get_value(position).iter().eq(value) {
+                new_codes[code as usize] = position as u32;
+            }
+        }
+        let codes = codes.map(|code| u64::from(new_codes[code as usize]));
+        column.insert_codes(&mut keys, 0, codes.zip(&mut is_absent).map(mark_code));
+    }
+    (keys, is_absent)
+}
+
+/// Calls `visit` with the indexes in both slices of each state that both have. The time is that of the `shorter` one.
+fn visit_common_rows(shorter: Slice, (longer, range): Slice, mut visit: impl FnMut(usize, usize)) {
+    let ((keys, is_absent), mut position) = (translate_keys(shorter.clone(), longer), range.start);
+    for index in (0..is_absent.len()).filter(|&index| !is_absent[index]) {
+        let (first_words, first_word) = (&longer.keys[0][..range.end], keys[0][index]);
+        position = gallop(position, range.end, |it| first_words[it] < first_word);
+        if first_words.get(position) == Some(&first_word) {
+            let compare_row = |it| compare_keys((&longer.keys, it), (&keys, index));
+            position = gallop(position, range.end, |it| compare_row(it).is_lt());
+            if position < range.end && compare_row(position).is_eq() {
+                visit(shorter.1.start + index, position);
+            }
+        }
+    }
 }
 
 impl RankedRows {
@@ -47,106 +139,72 @@ impl RankedRows {
                 translations.push(unite_values(column, index, slices));
                 continue;
             }
-            let codes = (slices.iter()).flat_map(|(rows, range)| {
-                rows.columns[index].iterate_codes(rows.view_keys(range.clone()))
-            });
+            let codes =
+                (slices.iter()).flat_map(|it| it.0.columns[index].iterate_codes(it.clone()));
             column.width = get_width(codes.fold(0, |bits, code| bits | code));
             translations.push(Vec::new());
         }
-        let row_count = slices.iter().map(|(_, range)| range.len()).sum();
-        let (mut result, mut start) = (Self::new(format.clone(), columns, row_count), 0);
-        for (slice_index, (rows, range)) in slices.iter().enumerate() {
+        let (mut result, mut start) = (Self::new(format.clone(), columns, count_rows(slices)), 0);
+        for (slice_index, slice) in slices.iter().enumerate() {
             for (index, column) in result.columns.iter().enumerate() {
-                let codes = rows.columns[index].iterate_codes(rows.view_keys(range.clone()));
-                let keys = Rows::new(&mut result.keys[start..], result.key_length);
-                match translations[index].get(slice_index) {
-                    None => column.insert_codes(keys, codes),
-                    Some(new) => column.insert_codes(keys, codes.map(|it| new[it as usize].into())),
+                let (keys, codes) = (
+                    &mut result.keys,
+                    slice.0.columns[index].iterate_codes(slice.clone()),
+                );
+                match translations[index].get(slice_index).map(Vec::as_slice) {
+                    None => column.insert_codes(keys, start, codes),
+                    Some(new) => {
+                        column.insert_codes(keys, start, codes.map(|it| new[it as usize].into()))
+                    }
                 }
             }
-            result.payloads.extend(rows.get_payloads(range.clone()));
-            start += range.len() * result.key_length;
+            for (words, source) in result.payloads.iter_mut().zip(&slice.0.payloads) {
+                words.extend_from_slice(&source[slice.1.clone()]);
+            }
+            start += slice.1.len();
         }
         result
     }
 
-    /// Sorts the rows. Of equal states it keeps the row whose last `rank_length` words are least.
+    /// Sorts the rows, which are a few ascending runs. Of equal states it keeps the row whose last `rank_length` words are least.
     fn remove_duplicates(&mut self, rank_length: usize) {
-        let mut indexes = sort_indexes(Rows::new(&self.keys, self.key_length));
-        let get_rank = |index: u32| {
-            let end = (index as usize + 1) * self.format.payload_length;
-            &self.payloads[end - rank_length..end]
-        };
-        specialize_constant!(self.key_length, LENGTH in 1 | 2 => {
-            let length = if LENGTH == 0 { self.key_length } else { LENGTH };
-            let get_key = |index: u32| &self.keys[index as usize * length..][..length];
-            indexes.dedup_by(|index, kept| {
-                let is_equal = get_key(*index).iter().eq(get_key(*kept));
-                if rank_length > 0 && is_equal && get_rank(*index) < get_rank(*kept) {
-                    *kept = *index;
-                }
-                is_equal
-            });
-        });
-        self.select_rows(&indexes);
-    }
-
-    /// Returns the keys that the rows of `slice` would have in `self`, without those that have an absent value.
-    fn translate_keys(&self, (rows, range): Slice) -> Vec<u64> {
-        let (length, sources) = (self.key_length, rows.view_keys(range.clone()));
-        let (mut keys, mut is_absent) = (vec![0; range.len() * length], vec![false; range.len()]);
-        for (column, source) in self.columns.iter().zip(&rows.columns) {
-            let codes = source.iterate_codes(sources).zip(&mut is_absent);
-            let (keys, mask) = (Rows::new(&mut keys[..], length), create_mask(column.width));
-            if !column.is_ranked {
-                let codes = codes.map(|(code, is_absent)| {
-                    *is_absent |= code > mask;
-                    code & mask
-                });
-                column.insert_codes(keys, codes);
-                continue;
+        let mut indexes = sort_indexes(&self.keys, &self.list_key_widths(), true);
+        let mut is_repeated = vec![true; indexes.len()];
+        is_repeated[0] = false;
+        for words in &self.keys {
+            for (is_repeated, pair) in is_repeated[1..].iter_mut().zip(indexes.windows(2)) {
+                *is_repeated &= words[pair[0] as usize] == words[pair[1] as usize];
             }
-            let (values, value_count) =
-                (source.view_values(), column.view_values().get_row_count());
-            let mut position = 0;
-            let new_codes = Vec::from_iter(values.words.chunks_exact(values.stride).map(|value| {
-                position = gallop(position, value_count, |code| column.get_value(code) < value);
-                let is_present =
-                    position < value_count && column.get_value(position).iter().eq(value);
-                if is_present { position as u32 } else { ABSENT }
-            }));
-            let codes = codes.map(|(code, is_absent)| {
-                let code = new_codes[code as usize];
-                *is_absent |= code == ABSENT;
-                u64::from(code) & mask
-            });
-            column.insert_codes(keys, codes);
         }
-        let mut end = 0;
-        specialize_constant!(length, LENGTH in 1 | 2 => {
-            let length = if LENGTH == 0 { length } else { LENGTH };
-            for (index, is_absent) in is_absent.into_iter().enumerate() {
-                keys.copy_within(index * length..(index + 1) * length, end);
-                end += length * usize::from(!is_absent);
+        let (ranks, mut count) = (&self.payloads[self.payloads.len() - rank_length..], 0);
+        for (position, is_repeated) in is_repeated.into_iter().enumerate() {
+            let index = indexes[position];
+            if rank_length > 0
+                && is_repeated
+                && compare_keys(
+                    (ranks, index as usize),
+                    (ranks, indexes[count - 1] as usize),
+                )
+                .is_lt()
+            {
+                indexes[count - 1] = index;
             }
-        });
-        keys.truncate(end);
-        keys
+            indexes[count] = index;
+            count += usize::from(!is_repeated);
+        }
+        self.select_rows(&indexes[..count]);
     }
 
-    /// Sets the flag in `is_excluded` of each row whose state `slice` has too.
-    fn mark_common_rows(&self, slice: Slice, is_excluded: &mut [bool]) {
-        let (keys, row_count, mut position) = (self.translate_keys(slice), self.get_row_count(), 0);
-        specialize_constant!(self.key_length, LENGTH in 1 | 2 => {
-            let length = if LENGTH == 0 { self.key_length } else { LENGTH };
-            let get_key = |index: usize| &self.keys[index * length..][..length];
-            for key in keys.chunks_exact(length) {
-                position = gallop(position, row_count, |index| get_key(index) < key);
-                if position < row_count && get_key(position).iter().eq(key) {
-                    is_excluded[position] = true;
-                }
-            }
-        });
+    /// Sets the flag in `is_excluded` of each row from `start` on whose state `slice` has too. Returns the first row
+    /// that follows all of `slice`.
+    fn mark_common_rows(&self, start: usize, slice: Slice, is_excluded: &mut [bool]) -> usize {
+        let end = self.find_first_above(start, &slice.0.get_reversed_state(slice.1.end - 1));
+        let rows = (self, start..end);
+        match rows.1.len() <= slice.1.len() {
+            true => visit_common_rows(rows, slice, |index, _| is_excluded[index] = true),
+            false => visit_common_rows(slice, rows, |_, index| is_excluded[index] = true),
+        }
+        end
     }
 
     /// Returns the first index from `start` on whose state exceeds `bound`, which is reversed.
@@ -159,19 +217,18 @@ impl RankedRows {
     }
 }
 
-/// A stream of blocks that are not empty, and whose rows ascend.
-struct Input<I> {
-    /// `None` after the last block.
-    remaining: Option<I>,
+/// A stream of blocks whose rows ascend.
+struct Input<I: Iterator> {
+    remaining: Peekable<I>,
     loaded: VecDeque<RankedRows>,
     /// The rows of the first loaded block that have been used.
     start: usize,
 }
 
-impl<I: Iterator<Item = Result<RankedRows, E>>, E> Input<I> {
+impl<I: Iterator<Item: SortedBlock<Error = E>>, E> Input<I> {
     fn new(blocks: I) -> Self {
         Self {
-            remaining: Some(blocks),
+            remaining: blocks.peekable(),
             loaded: VecDeque::new(),
             start: 0,
         }
@@ -181,15 +238,11 @@ impl<I: Iterator<Item = Result<RankedRows, E>>, E> Input<I> {
     fn load_rows(&mut self, min_count: usize, format: &RowFormat) -> Result<(), E> {
         let mut row_count: usize = self.loaded.iter().map(RankedRows::get_row_count).sum();
         while row_count - self.start < min_count
-            && let Some(remaining) = &mut self.remaining
+            && let Some(block) = self.remaining.next()
         {
-            match remaining.next().transpose()? {
-                None => self.remaining = None,
-                Some(block) => {
-                    row_count += block.get_row_count();
-                    self.loaded.push_back(block.convert_columns(format));
-                }
-            }
+            let block = block.decode_rows()?;
+            row_count += block.get_row_count();
+            self.loaded.push_back(block.convert_columns(format));
         }
         Ok(())
     }
@@ -206,6 +259,28 @@ impl<I: Iterator<Item = Result<RankedRows, E>>, E> Input<I> {
         slices.take_while(|(_, range)| !range.is_empty()).collect()
     }
 
+    /// Drops the next blocks as long as they lie between two rows of `window`, from `start` on. Returns false if the
+    /// next block follows the window.
+    fn skip_blocks(&mut self, window: &RankedRows, mut start: usize) -> bool {
+        while self.loaded.is_empty()
+            && let Some(BlockBounds([first, last])) =
+                self.remaining.peek().and_then(|it| it.get_bounds())
+        {
+            let compare_row =
+                |index, bound: &[u64]| window.get_reversed_state(index)[..bound.len()].cmp(bound);
+            start = gallop(start, window.get_row_count(), |it| {
+                compare_row(it, first).is_lt()
+            });
+            if start == window.get_row_count() {
+                return false;
+            } else if compare_row(start, last).is_le() {
+                break;
+            }
+            self.remaining.next();
+        }
+        true
+    }
+
     fn skip_rows(&mut self, row_count: usize) {
         self.start += row_count;
         while let Some(block) = (self.loaded).pop_front_if(|it| it.get_row_count() <= self.start) {
@@ -219,7 +294,7 @@ fn count_rows(slices: &[Slice]) -> usize {
 }
 
 /// Returns the states of some streams that other streams lack, in ascending *windows*.
-pub struct Merger<I> {
+pub struct Merger<I: Iterator> {
     format: RowFormat,
     rank_length: usize,
     /// Each included stream has at least this many rows loaded, and at most one block more.
@@ -228,7 +303,7 @@ pub struct Merger<I> {
     excluded: Vec<Input<I>>,
 }
 
-impl<I: Iterator<Item = Result<RankedRows, E>>, E> Merger<I> {
+impl<I: Iterator<Item: SortedBlock<Error = E>>, E> Merger<I> {
     /// The `included` streams have the payloads of `format`. Of equal states, the row whose last `rank_length`
     /// words are least stays. A window has about `window_length` rows before rows are removed.
     pub fn new(
@@ -251,8 +326,9 @@ impl<I: Iterator<Item = Result<RankedRows, E>>, E> Merger<I> {
         for input in &mut self.included {
             input.load_rows(self.min_loaded_count, &self.format)?;
         }
-        let unfinished = self.included.iter().filter(|it| it.remaining.is_some());
-        let last_blocks = unfinished.filter_map(|input| input.loaded.back());
+        let inputs = self.included.iter_mut();
+        let last_blocks =
+            inputs.filter_map(|input| input.remaining.peek().and(input.loaded.back()));
         let bound = (last_blocks.map(|it| it.get_reversed_state(it.get_row_count() - 1))).min();
         let slices = self.included.iter();
         let slices = Vec::from_iter(slices.map(|input| input.list_slices(bound.as_deref())));
@@ -274,13 +350,14 @@ impl<I: Iterator<Item = Result<RankedRows, E>>, E> Merger<I> {
         let bound = window.get_reversed_state(window.get_row_count() - 1);
         let mut is_excluded = vec![false; window.get_row_count()];
         for input in &mut self.excluded {
-            loop {
+            let mut start = 0;
+            while input.skip_blocks(window, start) {
                 input.load_rows(1, &self.format)?;
                 let Some(slice) = input.list_slices(Some(&bound)).pop() else {
                     break;
                 };
                 let row_count = slice.1.len();
-                window.mark_common_rows(slice, &mut is_excluded);
+                start = window.mark_common_rows(start, slice, &mut is_excluded);
                 input.skip_rows(row_count);
             }
         }

@@ -14,7 +14,7 @@ mod tests;
 use std::ops::Range;
 
 pub use block::BlockCodec;
-pub use merge::Merger;
+pub use merge::{BlockBounds, Merger, SortedBlock};
 
 use crate::codec::split_at_words;
 use crate::{Codec, Rows, create_mask, get_width};
@@ -100,24 +100,29 @@ impl Column {
 
     fn set_values(&mut self, values: Vec<u64>) {
         self.values = values;
-        self.width = get_width(self.view_values().get_row_count().saturating_sub(1) as u64);
+        self.width = get_width(self.get_value_count().saturating_sub(1) as u64);
+    }
+
+    fn get_value_count(&self) -> usize {
+        self.view_values().get_row_count()
     }
 
     #[inline(always)]
-    fn iterate_codes<'a>(&self, keys: Rows<&'a [u64]>) -> impl Iterator<Item = u64> + use<'a> {
-        let (word, shift, mask) = (self.word, self.shift, create_mask(self.width));
-        (keys.words.chunks_exact(keys.stride)).map(move |key| key[word] >> shift & mask)
+    fn iterate_codes<'a>(&self, (rows, range): Slice<'a>) -> impl Iterator<Item = u64> + use<'a> {
+        let (shift, mask) = (self.shift, create_mask(self.width));
+        (rows.keys[self.word][range].iter()).map(move |key| key >> shift & mask)
     }
 
-    /// Adds `codes` to `keys`, in which the column is 0.
+    /// Adds `codes` to the `keys` from `start` on, in which the column is 0.
     #[inline(always)]
-    fn insert_codes(&self, keys: Rows<&mut [u64]>, codes: impl Iterator<Item = u64>) {
-        let (word, shift) = (self.word, self.shift);
-        for (key, code) in keys.words.chunks_exact_mut(keys.stride).zip(codes) {
-            key[word] |= code << shift;
-        }
+    fn insert_codes(&self, keys: &mut [Vec<u64>], start: usize, codes: impl Iterator<Item = u64>) {
+        let shift = self.shift;
+        (keys[self.word][start..].iter_mut().zip(codes))
+            .for_each(|(key, code)| *key |= code << shift);
     }
 }
+
+type Slice<'a> = (&'a RankedRows, Range<usize>);
 
 /// Positions `columns` by their widths, and returns the words of a key. No column spans two words.
 fn place_columns(columns: &mut [Column]) -> usize {
@@ -145,9 +150,10 @@ fn place_columns(columns: &mut [Column]) -> usize {
 pub struct RankedRows {
     format: RowFormat,
     columns: Vec<Column>,
-    key_length: usize,
-    keys: Vec<u64>,
-    payloads: Vec<u64>,
+    /// For each word of a key, from the most significant, that word of all rows.
+    keys: Vec<Vec<u64>>,
+    /// Likewise.
+    payloads: Vec<Vec<u64>>,
 }
 
 impl RankedRows {
@@ -155,37 +161,27 @@ impl RankedRows {
     fn new(format: RowFormat, mut columns: Vec<Column>, row_count: usize) -> Self {
         let key_length = place_columns(&mut columns);
         Self {
+            payloads: vec![Vec::new(); format.payload_length],
+            keys: Vec::from_iter((0..key_length).map(|_| vec![0; row_count])),
             format,
             columns,
-            key_length,
-            keys: vec![0; row_count * key_length],
-            payloads: Vec::new(),
         }
     }
 
     pub fn get_row_count(&self) -> usize {
-        self.keys.len() / self.key_length
+        self.keys[0].len()
     }
 
-    fn view_keys(&self, range: Range<usize>) -> Rows<&[u64]> {
-        let length = self.key_length;
-        Rows::new(&self.keys[range.start * length..range.end * length], length)
-    }
-
-    fn get_payloads(&self, range: Range<usize>) -> &[u64] {
-        let length = self.format.payload_length;
-        &self.payloads[range.start * length..range.end * length]
+    /// Returns for each word of a key the bits that its columns take.
+    fn list_key_widths(&self) -> Vec<u32> {
+        let words = self.columns.chunk_by(|left, right| left.word == right.word);
+        (words.map(|columns| columns.iter().map(|it| it.width).sum())).collect()
     }
 
     /// Keeps the rows with `indexes`, in their order.
     fn select_rows(&mut self, indexes: &[u32]) {
-        for (words, stride) in [
-            (&mut self.keys, self.key_length),
-            (&mut self.payloads, self.format.payload_length),
-        ] {
-            if stride > 0 {
-                Rows::new(&std::mem::take(words)[..], stride).gather_rows(indexes, words);
-            }
+        for words in self.keys.iter_mut().chain(&mut self.payloads) {
+            *words = indexes.iter().map(|&it| words[it as usize]).collect();
         }
     }
 
@@ -193,7 +189,7 @@ impl RankedRows {
     fn write_states(&self, range: Range<usize>, states: Rows<&mut [u64]>) {
         for column in &self.columns {
             let (codes, words) = (
-                column.iterate_codes(self.view_keys(range.clone())),
+                column.iterate_codes((self, range.clone())),
                 column.get_words(),
             );
             for (state, code) in states.words.chunks_exact_mut(states.stride).zip(codes) {

@@ -1,35 +1,77 @@
-//! Sorts, searches and renumbers.
+//! Sorts and searches.
 
-use crate::{Rows, create_mask, get_width};
+use std::cmp::Ordering;
+use std::ops::{BitOr, Shl, Shr};
 
-/// Returns the indexes of `rows` in ascending order of the rows, and then of the indexes.
-pub fn sort_indexes(rows: Rows<&[u64]>) -> Vec<u32> {
-    let row_count = u32::try_from(rows.get_row_count()).expect("a sort has under 2^32 rows");
-    let get_row = |index: u32| &rows.words[index as usize * rows.stride..][..rows.stride];
-    // The leading bits that vary decide most comparisons, and fit into one word with the index.
-    let index_width = get_width(row_count.into());
-    let first_word = rows.words.first().copied().unwrap_or(0);
-    let varying_bits = (rows.iterate_column(0)).fold(0, |bits, word| bits | word ^ first_word);
-    let dropped_width = (get_width(varying_bits) + index_width).saturating_sub(64);
-    let mut keys = Vec::from_iter(
-        (rows.iterate_column(0).zip(0..))
-            .map(|(word, index)| word >> dropped_width << index_width | index),
-    );
-    keys.sort_unstable();
-    let mut indexes = Vec::from_iter(
-        keys.iter()
-            .map(|key| (key & create_mask(index_width)) as u32),
-    );
-    if dropped_width > 0 || rows.stride > 1 {
-        let mut start = 0;
-        for ties in keys.chunk_by(|left, right| (left ^ right) >> index_width == 0) {
-            if ties.len() > 1 {
-                indexes[start..start + ties.len()].sort_unstable_by_key(|&it| (get_row(it), it));
-            }
-            start += ties.len();
+use crate::{create_mask, get_width};
+
+/// Compares the row `left.1` of the words `left.0` with another.
+#[inline(always)]
+pub fn compare_keys(left: (&[Vec<u64>], usize), right: (&[Vec<u64>], usize)) -> Ordering {
+    let words = left.0.iter().zip(right.0);
+    let mut orderings = words.map(|(first, second)| first[left.1].cmp(&second[right.1]));
+    orderings.find(|it| it.is_ne()).unwrap_or(Ordering::Equal)
+}
+
+/// An integer that holds the leading bits of a key, followed by the index of its row.
+trait SortKey:
+    Copy + Ord + From<u64> + BitOr<Output = Self> + Shl<u32, Output = Self> + Shr<u32, Output = Self>
+{
+    const BITS: u32 = 8 * size_of::<Self>() as u32;
+    fn get_low_word(self) -> u64;
+}
+
+impl SortKey for u64 {
+    fn get_low_word(self) -> u64 {
+        self
+    }
+}
+
+impl SortKey for u128 {
+    fn get_low_word(self) -> u64 {
+        self as u64
+    }
+}
+
+fn sort_with<Key: SortKey>(
+    keys: &[Vec<u64>],
+    widths: &[u32],
+    index_width: u32,
+    has_runs: bool,
+) -> Vec<u32> {
+    let mut sort_keys = Vec::from_iter((0..keys[0].len() as u64).map(Key::from));
+    let (mut shift, mut is_truncated) = (Key::BITS, false);
+    for (words, &width) in keys.iter().zip(widths) {
+        let kept_width = width.min(shift - index_width);
+        (shift, is_truncated) = (shift - kept_width, is_truncated || kept_width < width);
+        for (key, word) in sort_keys.iter_mut().zip(words).filter(|_| kept_width > 0) {
+            *key = *key | Key::from(word >> (width - kept_width)) << shift;
         }
     }
+    match has_runs {
+        true => sort_keys.sort(),
+        false => sort_keys.sort_unstable(),
+    }
+    let get_index = |key: &Key| (key.get_low_word() & create_mask(index_width)) as u32;
+    let (mut indexes, mut start) = (Vec::from_iter(sort_keys.iter().map(get_index)), 0);
+    let groups = sort_keys.chunk_by(|&left, &right| left >> index_width == right >> index_width);
+    for ties in groups.take_while(|_| is_truncated) {
+        indexes[start..start + ties.len()]
+            .sort_by(|&left, &right| compare_keys((keys, left as usize), (keys, right as usize)));
+        start += ties.len();
+    }
     indexes
+}
+
+/// Returns the indexes of the rows of `keys` in ascending order. Their words have `widths` bits. It is faster if they
+/// are known to consist of a few ascending runs.
+pub fn sort_indexes(keys: &[Vec<u64>], widths: &[u32], has_runs: bool) -> Vec<u32> {
+    let row_count = u32::try_from(keys[0].len()).expect("a sort has under 2^32 rows");
+    let index_width = get_width(row_count.into()).max(1);
+    match widths.iter().sum::<u32>() + index_width <= u64::BITS {
+        true => sort_with::<u64>(keys, widths, index_width, has_runs),
+        false => sort_with::<u128>(keys, widths, index_width, has_runs),
+    }
 }
 
 /// Returns the first index in `start..end` that is not `is_before`. The time is logarithmic in its distance from `start`.
@@ -46,41 +88,4 @@ pub fn gallop(mut start: usize, end: usize, is_before: impl Fn(usize) -> bool) -
         }
     }
     start
-}
-
-/// A set of small numbers, which counts its members below a number.
-pub struct NumberSet {
-    bits: Vec<u64>,
-    /// The members in the preceding words.
-    counts: Vec<u32>,
-}
-
-impl NumberSet {
-    /// All `numbers` are below `bound`.
-    pub fn new(numbers: impl Iterator<Item = u64>, bound: usize) -> Self {
-        let (mut bits, mut count) = (vec![0_u64; bound.div_ceil(64)], 0);
-        numbers.for_each(|number| bits[number as usize / 64] |= 1 << (number % 64));
-        let counts = bits.iter().map(|word| {
-            count += word.count_ones();
-            count - word.count_ones()
-        });
-        Self {
-            counts: counts.collect(),
-            bits,
-        }
-    }
-
-    pub fn list_members(&self) -> Vec<u32> {
-        let mut members = Vec::new();
-        for (&word, start) in self.bits.iter().zip((0..).step_by(64)) {
-            members.extend(fleetcheck_model::iterate_bits(word).map(|bit| (start + bit) as u32));
-        }
-        members
-    }
-
-    #[inline(always)]
-    pub fn count_members_below(&self, number: u64) -> usize {
-        let (index, mask) = (number as usize / 64, create_mask(number as u32 % 64));
-        (self.counts[index] + (self.bits[index] & mask).count_ones()) as usize
-    }
 }

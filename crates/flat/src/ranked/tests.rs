@@ -1,3 +1,4 @@
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
@@ -6,6 +7,22 @@ use super::*;
 
 /// The rows by their reversed states.
 type Reference = BTreeMap<Vec<u64>, Vec<u64>>;
+
+/// Decoded rows, perhaps with their bounds, and a counter of the blocks that a merge uses.
+struct TestBlock<'a>(RankedRows, Option<BlockBounds>, &'a Cell<usize>);
+
+impl SortedBlock for TestBlock<'_> {
+    type Error = ();
+
+    fn get_bounds(&self) -> Option<&BlockBounds> {
+        self.1.as_ref()
+    }
+
+    fn decode_rows(self) -> Result<RankedRows, ()> {
+        self.2.update(|count| count + 1);
+        Ok(self.0)
+    }
+}
 
 fn create_codec(word_count: usize, random: &mut Rng) -> Codec {
     let mut bounds =
@@ -89,9 +106,13 @@ fn append_states(rows: &RankedRows, format: &RowFormat, states: &mut Vec<u64>) {
 #[test]
 fn a_merge_of_blocks_of_any_codecs_equals_that_of_maps() {
     let (mut replaced_count, mut excluded_count, mut window_count) = (0, 0, 0);
+    let (block_count, decoded_count) = (Cell::new(0), Cell::new(0));
     for seed in 0..1000 {
         let random = &mut Rng::with_seed(seed);
-        let (word_count, payload_length) = (random.usize(1..6), random.usize(..4));
+        let (word_count, payload_length) = (
+            1 + (random.usize(..12) >> random.u8(..3)),
+            random.usize(..4),
+        );
         let format = RowFormat::new(&create_codec(word_count, random), payload_length);
         let (domains, rank_length) = (create_domains(word_count, random), payload_length);
         let references = [(); 2].map(|()| {
@@ -114,7 +135,12 @@ fn a_merge_of_blocks_of_any_codecs_equals_that_of_maps() {
                 ..format.clone()
             };
             let decode_block = |(bytes, row_count): (Vec<u8>, usize)| {
-                (BlockCodec::default().decode_block(&bytes, row_count, &decoded_format)).ok_or(())
+                let rows = BlockCodec::default()
+                    .decode_block(&bytes, row_count, &decoded_format)
+                    .unwrap();
+                let bounds = (bytes.len() % 8 > 0).then(|| BlockBounds::new(&rows));
+                block_count.update(|count| count + 1);
+                TestBlock(rows, bounds, &decoded_count)
             };
             Vec::from_iter(references[side].iter().map(|reference| {
                 let blocks = encode_blocks(reference, &format, random);
@@ -126,6 +152,16 @@ fn a_merge_of_blocks_of_any_codecs_equals_that_of_maps() {
         while let Some(window) = merger.merge_window().unwrap() {
             append_states(&window, &format, &mut actual);
             window_count += 1;
+            if let row_count @ 1.. = window.get_row_count() {
+                let (mut codec, mut decoded) = (BlockCodec::default(), Vec::new());
+                let bytes = codec.encode_block(&window, 0..row_count);
+                append_states(
+                    &codec.decode_block(&bytes, row_count, &format).unwrap(),
+                    &format,
+                    &mut decoded,
+                );
+                assert!(actual.ends_with(&decoded), "seed {seed}");
+            }
         }
         assert_eq!(
             actual,
@@ -134,6 +170,7 @@ fn a_merge_of_blocks_of_any_codecs_equals_that_of_maps() {
         );
     }
     assert!(replaced_count > 1000 && excluded_count > 1000 && window_count > 1000);
+    assert!(block_count.get() > decoded_count.get() + 1000);
 }
 
 #[test]

@@ -19,6 +19,7 @@ const CHOICE_GROWTH_FACTOR: f64 = 4.0;
 pub struct Codecs {
     versions: [OnceLock<Version>; MAX_VERSION_COUNT],
     current_index: AtomicUsize,
+    clearing_count: AtomicUsize,
     /// `None` if no other codec will be chosen.
     chooser: Mutex<Option<Chooser>>,
 }
@@ -50,6 +51,7 @@ impl Codecs {
         let codecs = Self {
             versions: Default::default(),
             current_index: AtomicUsize::new(0),
+            clearing_count: AtomicUsize::new(0),
             chooser: Mutex::new((word_count > 1).then_some(chooser)),
         };
         codecs.set_version(0, Codec::new(fields, word_count));
@@ -88,6 +90,18 @@ impl Codecs {
     pub fn get_term_tables(&self, compute_term: impl FnMut(&[u64]) -> u128) -> Option<&TermTables> {
         let Version { codec, term_tables } = self.get_version(self.get_current_index());
         (term_tables.get_or_init(|| TermTables::new(codec, compute_term))).as_ref()
+    }
+
+    /// Returns a value that changes whenever the meaning of a key does.
+    pub fn get_generation(&self) -> (usize, usize) {
+        (self.get_current_index(), self.clearing_count.load(Acquire))
+    }
+
+    /// No key of any version may exist.
+    pub fn clear_dictionaries(&self) {
+        let versions = self.versions.iter().map_while(OnceLock::get);
+        versions.for_each(|version| version.codec.clear_dictionaries());
+        self.clearing_count.fetch_add(1, Release);
     }
 
     pub fn get_used_bytes(&self) -> usize {
@@ -143,7 +157,7 @@ impl Codecs {
             let previous_counts =
                 std::mem::replace(entry_counts, current.list_dictionaries().collect());
             if let Some(codec) = propose_codec(current, &previous_counts, sample, free_bytes / 2) {
-                tracing::debug!(state_count, previous = ?entry_counts, dictionaries = ?Vec::from_iter(codec.list_dictionaries()), "chose a codec");
+                tracing::debug!(state_count, free_bytes, previous = ?entry_counts, dictionaries = ?Vec::from_iter(codec.list_dictionaries()), "chose a codec");
                 self.set_version(next_index, codec);
             }
         }

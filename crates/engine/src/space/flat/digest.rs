@@ -35,7 +35,7 @@ pub struct Digester {
 #[derive(Default)]
 pub struct DigestScratch {
     key_count: usize,
-    codec_index: usize,
+    codec_generation: (usize, usize),
     terms: TermCache,
     stored: Vec<u64>,
 }
@@ -63,9 +63,9 @@ impl Digester {
         expander: &mut dyn Expander,
     ) -> CountChecksum {
         let (codec, mut digest) = (codecs.get_current(), CountChecksum::default());
-        if scratch.codec_index != codecs.get_current_index() {
-            (scratch.codec_index, scratch.terms) =
-                (codecs.get_current_index(), TermCache::default());
+        if scratch.codec_generation != codecs.get_generation() {
+            (scratch.codec_generation, scratch.terms) =
+                (codecs.get_generation(), TermCache::default());
         }
         scratch.key_count += entries.get_row_count();
         let is_tabulated = self.has_bitwise_terms && scratch.key_count >= MIN_TABULATED_KEY_COUNT;

@@ -17,6 +17,8 @@ use crate::store::merge::{SectionMerger, SectionWriter};
 
 /// Inserting a state into a visited set costs as much as scanning it this many times.
 const SCANS_PER_INSERTION: u64 = 8;
+/// Merging a candidate or summarizing a state costs about as much.
+const SCANS_PER_MERGE: u64 = 8;
 /// A merge costs at least as much as scanning this many rows.
 const MIN_SCANNED_COUNT: u64 = 1 << 16;
 /// The memory of a merge for each of its rows, if they all fit.
@@ -37,8 +39,14 @@ impl<S: StateSpace> Shard<S> {
         (MERGE_BYTES_PER_ROW * row_count).min(self.storage.budget.get_merge_bytes())
     }
 
-    /// Makes a shard with candidates warm if it cannot merge them, or if it fits in memory and its scans have cost as
-    /// much as that will.
+    /// Returns the cost of closing the level of a cold shard, in scanned rows.
+    fn estimate_closing_cost(&self) -> u64 {
+        let merged_count = self.count_candidates() + self.summaries.count_due_rows(&self.history);
+        (self.history.get_entry_count() + SCANS_PER_MERGE * merged_count).max(MIN_SCANNED_COUNT)
+    }
+
+    /// Makes a shard with candidates warm if it cannot merge them, or if it fits in memory and its merges, with the
+    /// next one, cost as much as that does. So a restored shard, which has no summaries, becomes warm at once.
     pub(super) fn warm_if_profitable(&mut self, context: &mut S::Context) -> RoundResult {
         if self.is_warm || !self.has_open_entries && self.candidates.is_empty() {
             return Ok(());
@@ -55,7 +63,7 @@ impl<S: StateSpace> Shard<S> {
                             <= budget
                                 .get_undivided_bytes()
                                 .min(max_bytes / budget.get_shard_count())
-                        && self.scanned_count + closed_count.max(MIN_SCANNED_COUNT)
+                        && self.scanned_count + self.estimate_closing_cost()
                             >= SCANS_PER_INSERTION * closed_count
                 }
                 _ => true,
@@ -132,6 +140,7 @@ impl<S: StateSpace> Shard<S> {
         self.encode_candidates(context)?;
         self.reset_table();
         self.encode_levels(context, self.level_count)?;
+        self.scanned_count += self.estimate_closing_cost();
         let (space, storage) = (&*self.space, &self.storage);
         let form = get_key_form(space);
         let create_merger = || SectionMerger::new(space, storage, form);
@@ -152,7 +161,22 @@ impl<S: StateSpace> Shard<S> {
             }
             writer.append_rows(rows)
         })?;
-        self.scanned_count += self.history.get_entry_count().max(MIN_SCANNED_COUNT);
+        let count_bytes = |sections: &[Arc<Section>]| {
+            (sections
+                .iter()
+                .flat_map(|it| &it.blocks)
+                .map(|it| it.header.length))
+            .sum::<u64>()
+        };
+        tracing::trace!(
+            level,
+            closed.entry_count,
+            delta_count = self.candidates.len(),
+            candidate_count = self.count_candidates(),
+            candidate_bytes = count_bytes(&self.candidates),
+            excluded_bytes = count_bytes(&excluded),
+            "merged a level"
+        );
         if closed.entry_count > 0 {
             self.history.push_section(Arc::new(Section {
                 levels: level..level + 1,

@@ -53,7 +53,7 @@ pub struct Shard<S: StateSpace> {
     /// The first sections of the history, whose blocks are not in memory.
     evicted_section_count: usize,
     summaries: Summaries,
-    /// The rows of closed levels that merges have read since the shard was warm.
+    /// The cost of the merges since the shard was warm, in scanned rows.
     scanned_count: u64,
     /// Holds the first levels of a warm shard, instead of `table`.
     archive: Option<Archive>,

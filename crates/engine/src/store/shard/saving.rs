@@ -19,6 +19,8 @@ use crate::store::summaries::Summaries;
 
 /// The index of a smaller section would take much of the memory that it frees.
 const MIN_EVICTED_BYTES: u64 = 16 << 10;
+/// With this multiple of the least flushed size, a visited set is larger than the mean of those that fit.
+const LARGE_TABLE_FACTOR: u64 = 4;
 const MIN_ARCHIVED_BYTES: usize = 16 << 10;
 
 impl<S: StateSpace> Shard<S> {
@@ -137,8 +139,12 @@ impl<S: StateSpace> Shard<S> {
             return Ok(false);
         }
         let table_bytes = self.space.get_table_bytes(&self.table) as u64;
-        let is_short =
-            pressure >= Pressure::Tables && table_bytes >= budget.get_min_flushed_bytes();
+        // Long deltas have fewer duplicates, so the larger sets go first.
+        let is_short = match pressure {
+            Pressure::None | Pressure::History => false,
+            Pressure::Tables => table_bytes >= LARGE_TABLE_FACTOR * budget.get_min_flushed_bytes(),
+            Pressure::Inboxes => table_bytes >= budget.get_min_flushed_bytes(),
+        };
         let peak_bytes = table_bytes + self.estimate_sorting_bytes(self.count_open_entries());
         let is_oversized = S::CAN_SPILL_PACKED && peak_bytes > budget.get_undivided_bytes();
         Ok((is_short || is_oversized) && self.space.count_table_entries(&self.table) > 0)
@@ -162,6 +168,14 @@ impl<S: StateSpace> Shard<S> {
         self.write_chain()?;
         let unsaved = &self.candidates[self.saved_candidate_count..];
         (self.storage).spill_blocks(unsaved.iter().flat_map(|section| &section.blocks))
+    }
+
+    /// Converts all states to blocks, which need no dictionary of the space.
+    pub fn release_entries(&mut self, context: &mut S::Context) -> RoundResult {
+        let _workspace = self.reserve_encoding_workspace();
+        self.encode_levels(context, self.level_count)?;
+        self.history.clear_cache();
+        self.flush_table(context)
     }
 
     fn write_chain(&self) -> RoundResult {

@@ -95,6 +95,23 @@ fn a_trace_has_the_lines_of_the_algorithm() {
 }
 
 #[test]
+fn the_mutants_of_an_algorithm_need_no_value_for_its_uninitialized_variables() {
+    let sandbox = create_sandbox(
+        COUNTER.replace("count < 2", "count < 3"),
+        "SPECIFICATION Spec INVARIANT IsExact",
+    );
+    let output = sandbox
+        .create_command("mutate Main.tla --json")
+        .output()
+        .unwrap();
+    let mutants = Output::from(output).parse_json()["mutants"].take();
+    assert!(
+        mutants.as_array().unwrap().iter().any(|it| it["line"] == 9),
+        "{mutants}"
+    );
+}
+
+#[test]
 fn an_imported_algorithm_reports_its_own_lines() {
     let sandbox = create_sandbox(COUNTER.replace("copy + 1", r"1 \div copy"), "");
     sandbox.write_file("MC.tla", "---- MODULE MC ----\nEXTENDS Main\n====");
@@ -156,7 +173,7 @@ fn translate_replaces_a_stale_translation_and_its_checksums() {
     );
     sandbox.run_command("translate Main.tla", 0);
     assert!(!sandbox.read_file("Main.tla").contains("chksum"));
-    sandbox.run_command("check Main.tla --const defaultInitValue=@unset", 0);
+    sandbox.run_command("check Main.tla", 0);
 }
 
 #[test]

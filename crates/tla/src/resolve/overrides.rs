@@ -9,7 +9,7 @@ use super::references::{apply_binding, forward_parameters, get_qualified_binding
 use super::scope::{Scope, ScopeEntry, Target, Visibility};
 use super::{Origin, Resolver};
 use crate::config::{Override, Replacement};
-use crate::pluscal::DEFAULT_VALUE;
+use crate::pluscal::{DEFAULT_VALUE, has_algorithm};
 use crate::rewrite::is_recursive;
 use crate::syntax::ast::{Instance, Name};
 use crate::{Builtin, DefinitionId, Diagnostic, Expr, ExprKind, Result, Span, Value};
@@ -104,14 +104,14 @@ pub fn apply_overrides<'a>(
     })
 }
 
-/// Makes the `defaultInitValue` of an inserted translation a model value, unless it has another value.
+/// Makes the `defaultInitValue` of a PlusCal translation a model value, unless it has another value.
 fn assign_default_values(resolver: &mut Resolver) {
     let specification = &mut *resolver.specification;
     for (id, origin) in resolver.origins.iter_mut().enumerate() {
         if origin.is_unassigned_constant
             && specification.definitions[id].name == DEFAULT_VALUE
             && let span = origin.path[0]
-            && specification.get_written_span(span) != span
+            && has_algorithm(&specification.sources[span.file as usize].text)
         {
             let value = Value::Model(specification.symbols.declare_symbol(DEFAULT_VALUE));
             specification.definitions[id].body = Expr::new(ExprKind::Constant(value), span);

@@ -23,18 +23,37 @@ pub enum PlantedFault {
     KeptViolation,
     /// The vector of an orbit keeps the value of the previous row if only a local code differs.
     IgnoredExtension,
+    /// A key of a bag that has no set flag counts as absent.
+    IgnoredRareCount,
+    /// A constructor that copies an edited bag copies its part instead.
+    IgnoredSourceEdits,
+    /// `(-)` keeps a key whose count has become 0.
+    KeptKey,
+    /// The size of a bag omits its remainder.
+    UncountedRemainder,
+    /// The traversal of a collection follows the edge of its first element alone.
+    TruncatedCollection,
+    /// A quantifier over the keys of two bags does not compare those.
+    UncomparedKeys,
+    /// A fold skips the keys for which its operator uses the accumulator.
+    SkippedKey,
 }
 
 #[cfg(feature = "planted-faults")]
 thread_local! {
     pub static PLANTED_FAULT: std::cell::Cell<Option<PlantedFault>> = const { std::cell::Cell::new(None) };
+    /// By fault, how often this thread has reached the code in which it can be planted.
+    pub static REACH_COUNTS: std::cell::RefCell<[u64; 64]> = const { std::cell::RefCell::new([0; 64]) };
 }
 
 impl PlantedFault {
     #[inline]
     pub(crate) fn is_planted(self) -> bool {
         cfg_select! {
-            feature = "planted-faults" => PLANTED_FAULT.get() == Some(self),
+            feature = "planted-faults" => {
+                REACH_COUNTS.with_borrow_mut(|counts| counts[self as usize] += 1);
+                PLANTED_FAULT.get() == Some(self)
+            }
             _ => false,
         }
     }

@@ -86,6 +86,8 @@ pub enum NodeKind {
     /// A builtin with an operator argument: the registers and the body of that, and the other
     /// operands.
     HigherOrder(Builtin, Vec<Register>, Code, Vec<Code>),
+    /// An operator of the module `Bags`: its arguments, and then its definition.
+    Bag(BagOperator, Vec<Code>),
     Case(Vec<(Code, Code)>, Option<Code>),
     /// A quantifier binds only its first bound. The others are those of the quantifiers that it
     /// encloses, if the source has them in one list.
@@ -103,6 +105,13 @@ pub enum NodeKind {
     Changed(Vec<usize>),
     /// A condition that is false where its operand has an evaluation error. It assigns nothing.
     Attempt(Code),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Hash)]
+pub enum BagOperator {
+    Sum,
+    Difference,
+    Cardinality,
 }
 
 pub struct Update {

@@ -24,6 +24,7 @@ pub fn list_operands(kind: &NodeKind) -> Vec<&Code> {
         | NodeKind::Attempt(body)
         | NodeKind::Action(_, body) => vec![body],
         NodeKind::Builtin(_, operands)
+        | NodeKind::Bag(_, operands)
         | NodeKind::Record(_, operands)
         | NodeKind::Product(_, operands)
         | NodeKind::Call(_, operands) => operands.iter().collect(),

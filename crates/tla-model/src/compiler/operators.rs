@@ -5,6 +5,7 @@ use std::slice;
 
 use fleetcheck_tla::{
     Binder, Bound, Builtin, DefinitionId, Diagnostic, Expr, ExprKind, Level, Result,
+    is_builtin_source,
 };
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -17,7 +18,7 @@ use super::usages::Usage;
 use crate::code::nodes::{
     create_cached, create_constant, create_node, finish_node, may_be_infinite,
 };
-use crate::code::{Code, Facts, Function, NodeKind, Register};
+use crate::code::{BagOperator, Code, Facts, Function, NodeKind, Register};
 use crate::fault::grow_stack;
 use crate::value::Value;
 
@@ -130,7 +131,10 @@ pub(super) fn compile_reference<'a>(
         compile_deferred(compiler, &operator, deferred, context)?
     } else {
         let inner = operator.bind_arguments(arguments);
-        let code = compiler.compile_scope(operator.body, &inner, context)?;
+        let code = match find_bag_operator(compiler, operator.body) {
+            Some(kind) => compile_bag_operator(compiler, kind, &operator, &inner, context)?,
+            None => compiler.compile_scope(operator.body, &inner, context)?,
+        };
         if let ExprKind::Call(definition, _) = expression.kind
             && compiler.node_count - first_count > LARGE_OPERATOR_SIZE
         {
@@ -153,6 +157,58 @@ pub(super) fn compile_reference<'a>(
         }
         _ => code,
     })
+}
+
+/// Returns the built-in operator whose definition is `body`. A name would not tell, because it can be overridden.
+fn find_bag_operator(compiler: &Compiler, body: &Expr) -> Option<BagOperator> {
+    let source = &compiler.specification.sources[body.span.file as usize];
+    let prefix =
+        is_builtin_source(source).then(|| source.text.get(..body.span.start as usize))??;
+    match prefix.trim_end().rsplit('\n').next()? {
+        "A (+) B ==" => Some(BagOperator::Sum),
+        "A (-) B ==" => Some(BagOperator::Difference),
+        "BagCardinality(B) ==" => Some(BagOperator::Cardinality),
+        _ => None,
+    }
+}
+
+/// Like [`Compiler::compile_scope`] of the body of `operator`, whose arguments `environment` binds.
+fn compile_bag_operator<'a>(
+    compiler: &mut Compiler<'a>,
+    kind: BagOperator,
+    operator: &Operator<'a>,
+    environment: &Environment<'a>,
+    context: CompilationContext,
+) -> Result<Code> {
+    let first_register = compiler.routines.register_count;
+    let definition = compiler.compile_expression(operator.body, environment, context)?;
+    let mut operands = Vec::new();
+    // The parameters of enclosing instances come first.
+    let arity = if kind == BagOperator::Cardinality {
+        1
+    } else {
+        2
+    };
+    for &parameter in &operator.parameters[operator.parameters.len() - arity..] {
+        operands.push(match environment.find_binding(parameter) {
+            CompiledBinding::Operator(argument, Some(scope)) => {
+                compile_deferred(compiler, &argument, &scope.deferred, context)?
+            }
+            _ => unreachable!("an argument is deferred in the scope of its call"),
+        });
+    }
+    operands.push(definition);
+    let node = NodeKind::Bag(kind, operands);
+    let node = finish_node(
+        &mut compiler.routines,
+        node,
+        first_register,
+        Facts::CONSTANT,
+    );
+    Ok(create_node(NodeKind::Scope(
+        environment.list_registers(),
+        node,
+    )))
 }
 
 /// Returns the bounds of `function` and its operator, if it names a recursive function definition.

@@ -274,6 +274,14 @@ impl Digest {
                 common = (1..slots.len()).fold(common, |sum, _| subtract_exponents(sum, empty));
                 continue;
             }
+            if let ShapeKind::Bag { map, .. } = kind {
+                for (slot, &(key, count)) in slots.clone().zip(&map.entries) {
+                    exponents[slot] = vec![[0; 2], orbits.hash_part(store, path, key, count)];
+                }
+                // The rare counts add the exponent of the empty function, and so does the remainder.
+                pending.push((shape - 2, path));
+                common = subtract_exponents(common, orbits.hash_value(store, path, map.empty));
+            }
             if let ShapeKind::Set { universe, .. } = kind {
                 for (slot, &element) in slots.clone().zip(store.get_items(*universe)) {
                     exponents[slot] = vec![[0; 2], orbits.hash_element(store, path, element)];

@@ -231,6 +231,20 @@ impl OrbitTerms {
                         slots[slot].vectors = vec![ZERO_VECTOR, vector];
                     }
                 }
+                ShapeKind::Bag { map, .. } => {
+                    for (slot, &(key, count)) in shape.slots.clone().zip(&map.entries) {
+                        let path = vectors.extend_path(markings, store, path, key);
+                        let vector = vectors.find_vector(markings, store, path, Part::Whole(count));
+                        slots[slot].vectors = vec![ZERO_VECTOR, vector];
+                    }
+                    // The rare counts add the header of a function, and so does the remainder.
+                    slots[shape.slots.end - 2].path = path;
+                    let header =
+                        vectors.find_vector(markings, store, path, Part::Header(Kind::Function));
+                    constants.push(vectors.push_vector(markings.len(), |vectors, marking| {
+                        vectors.get_exponent(header, marking).map(u64::wrapping_neg)
+                    }));
+                }
                 ShapeKind::Scalar => {}
                 ShapeKind::Cells(_) => unreachable!("a layout with a symmetry has no cells"),
             }

@@ -5,8 +5,10 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::Evaluator;
+use super::bags;
 use super::branches::{
-    confirm, find_recorded_cells, test_any_element, test_each_element, test_nested,
+    collect_elements, confirm, find_recorded_cells, test_any_element, test_each_element,
+    test_nested,
 };
 use super::filters::filter_lazily;
 use super::speculation::Optimization;
@@ -15,6 +17,7 @@ use crate::code::nodes::remove_caches;
 use crate::code::order_sites::remove_scopes;
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, MAX_SET_SIZE};
+use crate::lazy::bags::find_unread_keys;
 use crate::lazy::sets as lazy_sets;
 use crate::value::{Value, sets};
 
@@ -24,7 +27,7 @@ pub(super) type Bounds = [(Register, Code)];
 const MAX_WATCHED_BASE_SIZE: u64 = 12;
 
 /// Returns false if `test` is false for `element` in every state.
-fn is_candidate(
+pub(super) fn is_candidate(
     evaluator: &mut Evaluator,
     element: Value,
     test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
@@ -143,6 +146,20 @@ pub(super) fn find_subset(
     subsets.next().map_or(Ok(None), |_| Err(Fault::SetSize))
 }
 
+/// Returns the result of [`collect_elements`] as a set.
+fn collect_subset(
+    evaluator: &mut Evaluator,
+    set: Value,
+    test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
+) -> Fallible<Option<Value>> {
+    Ok(collect_elements(evaluator, set, test)?.map(|elements| {
+        let store = evaluator.get_store();
+        let start = store.stack.len();
+        store.stack.extend(elements);
+        store.finish_sorted_set(start)
+    }))
+}
+
 /// Returns the elements of the lazy `set` that satisfy `test`.
 pub(super) fn filter_elements(
     evaluator: &mut Evaluator,
@@ -150,6 +167,9 @@ pub(super) fn filter_elements(
     test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
 ) -> Fallible<Value> {
     if let Some(filtered) = filter_lazily(evaluator, set, test)? {
+        return Ok(filtered);
+    }
+    if let Some(filtered) = collect_subset(evaluator, set, test)? {
         return Ok(filtered);
     }
     let set = read_candidates(evaluator, set, test)?;
@@ -241,7 +261,15 @@ pub(super) fn evaluate_binder(
     match binder {
         Binder::Filter => filter_elements(evaluator, set, &test),
         _ => {
-            let set = read_candidates(evaluator, set, &test)?;
+            // The elements after the chosen one need not be tested.
+            let collect = |it: &mut Evaluator| collect_subset(it, set, &test);
+            let subset = find_unread_keys(&evaluator.reader, set)
+                .and_then(|_| evaluator.run_speculation(Optimization::AbsentValues, collect));
+            let set = match subset {
+                Some(Ok(Some(subset))) => subset,
+                Some(Err(fault)) if !evaluator.is_recoverable(fault) => return Err(fault),
+                _ => read_candidates(evaluator, set, &test)?,
+            };
             let chosen = find_element(evaluator, set, &test)?.ok_or(Fault::Evaluation)?;
             if evaluator.asymmetries.is_watched(*register)
                 && may_have_tie(evaluator, set, chosen, &test)?
@@ -264,6 +292,9 @@ pub(super) fn test_any_binding(
     let test = |it: &mut Evaluator, element| it.bind_register(*register, element, &test);
     if let Some(base) = find_large_power_set(evaluator, set)? {
         return test_any_subset(evaluator, *register, base, &test);
+    }
+    if let Some(is_found) = bags::test_any_key(evaluator, bounds, &test)? {
+        return Ok(is_found);
     }
     let set = evaluate_first_bound(evaluator, bounds)?;
     if !evaluator.asymmetries.is_watched(*register) {
@@ -363,6 +394,11 @@ fn evaluate_comprehension(
     bounds: &Bounds,
     body: &Node,
 ) -> Fallible<Value> {
+    if let (Binder::Function, [(register, set)]) = (binder, bounds)
+        && let Some(bag) = bags::construct_bag(evaluator, (*register, set), body)?
+    {
+        return Ok(bag);
+    }
     let start = evaluator.get_store().stack.len();
     find_binding(evaluator, bounds, &mut |evaluator| {
         let item = match binder {
@@ -379,7 +415,7 @@ fn evaluate_comprehension(
     Ok(evaluator.reader.finish_function(domain, start))
 }
 
-fn apply_operator(
+pub(super) fn apply_operator(
     evaluator: &mut Evaluator,
     registers: &[Register],
     body: &Node,
@@ -446,28 +482,43 @@ pub(super) fn evaluate_higher_order(
             remove_caches(&operands[1]).kind,
             NodeKind::Builtin(Builtin::SetToSeq, _)
         );
-    let operands = evaluator.evaluate_all(operands)?;
-    let sequence = operands[operands.len() - 1];
-    let items: SmallVec<[Value; 16]> = evaluator.get_store().get_sequence(sequence)?.into();
-    if is_set_fold
-        && evaluator.is_strict()
-        && let NodeKind::Builtin(operator, _) = remove_scopes(body).kind
-    {
+    let watched_operator = match remove_scopes(body).kind {
+        NodeKind::Builtin(operator, _) if is_set_fold && evaluator.is_strict() => Some(operator),
+        _ => None,
+    };
+    let mut base = Value::NONE;
+    if builtin == Builtin::FoldLeft {
+        base = evaluator.evaluate_lazily(&operands[0])?;
+        base = evaluator.reader.force_unless_opaque(base)?;
+    }
+    let sequence = &operands[operands.len() - 1];
+    let keys = (is_set_fold && watched_operator.is_none())
+        .then(|| bags::collect_folded_keys(evaluator, registers, body, sequence));
+    let items: SmallVec<[Value; 16]> = match keys.transpose()?.flatten() {
+        Some(keys) => keys[..].into(),
+        None => {
+            let sequence = evaluator.evaluate(sequence)?;
+            evaluator.get_store().get_sequence(sequence)?.into()
+        }
+    };
+    if let Some(operator) = watched_operator {
         let apply = |evaluator: &mut Evaluator, accumulator, item| {
             let result = apply_operator(evaluator, registers, body, &[accumulator, item])?;
             evaluator.reader.force_value(result)
         };
-        return watch_fold(evaluator, operator, operands[0], &items, &apply);
+        let base = evaluator.reader.force_value(base)?;
+        return watch_fold(evaluator, operator, base, &items, &apply);
+    }
+    if builtin == Builtin::FoldLeft {
+        return items.iter().try_fold(base, |accumulator, &item| {
+            let result = apply_operator(evaluator, registers, body, &[accumulator, item])?;
+            evaluator.reader.force_unless_opaque(result)
+        });
     }
     let mut apply = |arguments: &[Value]| {
         let result = apply_operator(evaluator, registers, body, arguments)?;
         evaluator.reader.force_value(result)
     };
-    if builtin == Builtin::FoldLeft {
-        return (items.iter()).try_fold(operands[0], |accumulator, &item| {
-            apply(&[accumulator, item])
-        });
-    }
     let mut result = SmallVec::<[Value; 16]>::new();
     for item in items {
         if builtin == Builtin::SortSeq {

@@ -3,6 +3,7 @@
 use fleetcheck_tla::{Binder, Builtin};
 
 use super::Evaluator;
+use super::bags::test_any_key;
 use super::binders::{evaluate_first_bound, test_any_binding};
 use super::branches::{record_hit, run_branches, run_element_branches, test_nested};
 use super::calls::enter_reference;
@@ -59,6 +60,11 @@ pub(super) fn evaluate_guard(
         NodeKind::Binder(Binder::Exists, bounds, body) => {
             evaluator.count_step()?;
             let register = &bounds[0].0;
+            let test_key =
+                |it: &mut Evaluator, key| it.bind_register(*register, key, |it| test(it, body));
+            if let Some(is_found) = test_any_key(evaluator, bounds, &test_key)? {
+                return Ok(is_found);
+            }
             let set = evaluate_first_bound(evaluator, bounds)?;
             test_nested(evaluator, |evaluator| {
                 run_element_branches(evaluator, set, &mut |evaluator, element| {

@@ -6,7 +6,7 @@ use super::application::apply_function;
 use super::mistakes::Mistake;
 use super::summaries::{is_summary, read_summary};
 use super::validation::evaluate_validated;
-use super::{Evaluator, binders, builtins, calls};
+use super::{Evaluator, bags, binders, builtins, calls};
 use crate::code::access_path::AccessPath;
 use crate::code::{Handler, Node, NodeKind, Update};
 use crate::fault::{Fallible, Fault, grow_stack, require};
@@ -73,6 +73,9 @@ pub fn select_handler(kind: &NodeKind) -> Handler {
                 binders::evaluate_higher_order(evaluator, *builtin, registers, body, operands)
             })
         }
+        Bag(..) => create_handler!(evaluator, Bag(operator, operands) => {
+            bags::evaluate_operator(evaluator, *operator, operands)
+        }),
         Binder(..) => create_handler!(evaluator, Binder(binder, bounds, body) => {
             evaluator.count_step()?;
             binders::evaluate_binder(evaluator, *binder, bounds, body)

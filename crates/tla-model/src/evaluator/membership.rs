@@ -111,6 +111,7 @@ pub(super) fn open_element(
     if kind == Kind::Function && reader.find_domain(element).is_some()
         || kind == Kind::Set && lazy::sets::find_set_part(reader, element).is_some()
         || kind == Kind::Set && lazy::cells::find_key_cells(reader, element).is_some()
+        || kind == Kind::Set && lazy::bags::find_key_bag(reader, element).is_some()
     {
         return Ok(Some(element));
     }

@@ -4,6 +4,7 @@ pub mod actions;
 mod application;
 mod assignments;
 mod asymmetries;
+mod bags;
 mod binders;
 pub mod branches;
 mod builtins;
@@ -358,6 +359,7 @@ impl Evaluator {
             NodeKind::Cached(_, body) | NodeKind::Deferred(_, body) | NodeKind::Action(_, body) => {
                 body
             }
+            NodeKind::Bag(_, operands) => &operands[operands.len() - 1],
             NodeKind::Scope(registers, body) => {
                 for &register in registers {
                     let (value, stamp) = self.registers[register];

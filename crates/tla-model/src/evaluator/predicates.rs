@@ -2,12 +2,14 @@
 
 use fleetcheck_tla::{Binder, Builtin};
 
+use super::bags::test_any_key;
 use super::binders::evaluate_first_bound;
 use super::branches::{confirm, run_branches, run_element_branches};
 use super::validation::{evaluate_validated, validate_set};
 use super::{Evaluator, membership};
 use crate::code::{Node, NodeKind};
 use crate::fault::{Fallible, Fault};
+use crate::lazy::bags::find_unread_keys;
 use crate::lazy::cells::find_key_cells;
 use crate::lazy::sets::find_unread_set;
 use crate::value::Value;
@@ -57,6 +59,14 @@ pub fn check_predicate(evaluator: &mut Evaluator, node: &Node, expected: bool) -
             if (*binder == Binder::Forall) == expected =>
         {
             let register = &bounds[0].0;
+            let refutes = |it: &mut Evaluator, key| {
+                it.bind_register(*register, key, |it| {
+                    Ok(it.evaluate_condition(body)? != expected)
+                })
+            };
+            if let Some(is_refuted) = test_any_key(evaluator, bounds, &refutes)? {
+                return confirm(!is_refuted);
+            }
             let set = evaluate_first_bound(evaluator, bounds)?;
             run_element_branches(evaluator, set, &mut |evaluator, element| {
                 evaluator.count_step()?;
@@ -78,6 +88,7 @@ fn check_membership(evaluator: &mut Evaluator, element: Value, set: &Node) -> Fa
     let (domain, factors) = match (&set.kind, domain) {
         (NodeKind::Builtin(Builtin::PowerSet, operands), _)
             if find_unread_set(&evaluator.reader, element).is_some()
+                || find_unread_keys(&evaluator.reader, element).is_some()
                 || find_key_cells(&evaluator.reader, element).is_some() =>
         {
             return check_subset(evaluator, element, &operands[0]);

@@ -4,7 +4,7 @@ use fleetcheck_tla::Builtin;
 
 use super::membership::{open_element, test_validated};
 use super::validation::validate_set;
-use super::{Evaluator, binders};
+use super::{Evaluator, bags, binders};
 use crate::code::nodes::remove_caches;
 use crate::code::{Code, Node, NodeKind};
 use crate::fault::{Fallible, Fault};
@@ -114,8 +114,14 @@ pub(super) fn combine_sets(
     if builtin != Builtin::Difference
         && left_part.is_none()
         && find_cells(&evaluator.reader, left).is_none()
+        && lazy::bags::find_key_bag(&evaluator.reader, left).is_none()
     {
         (left, right) = (right, left);
+    }
+    if builtin != Builtin::Intersection
+        && let Some(keys) = bags::update_keys(evaluator, left, right, builtin == Builtin::Union)?
+    {
+        return Ok(keys);
     }
     let reader = &mut evaluator.reader;
     if builtin != Builtin::Intersection

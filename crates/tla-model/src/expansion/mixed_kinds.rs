@@ -152,7 +152,10 @@ impl KindChecker {
                 (codes
                     .map(|code| dictionary.get_value(code))
                     .tuple_combinations())
-                .any(|(left, right)| codec.store.test_equality(left, right).is_err())
+                .any(|(left, right)| match slot.is_bag_scalar && left != right {
+                    true => codec.check_slot_values(slot, [left, right]).is_err(),
+                    false => codec.store.test_equality(left, right).is_err(),
+                })
             })
     }
 }

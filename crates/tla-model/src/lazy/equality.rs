@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::cells::find_cells;
 use super::sets::{self, SetPart};
-use super::{StateReader, test_value};
+use super::{StateReader, bags, test_value};
 use crate::fault::{Fallible, Fault};
 use crate::memo::Query;
 use crate::value::sets::update_set;
@@ -47,6 +47,9 @@ pub fn test_equality(reader: &mut StateReader, left: Value, right: Value) -> Fal
         return test_update(reader, update);
     }
     let right = reader.force_value(right)?;
+    if has_other_size(reader, left, right)? {
+        return Ok(false);
+    }
     match sets::find_set_part(reader, left).filter(|set| !set.is_updated()) {
         Some(set)
             if reader.get_store().get_kind(right) == Kind::Set
@@ -85,6 +88,18 @@ fn test_items(reader: &mut StateReader, functions: [Value; 2], domain: Value) ->
         return Ok(false);
     }
     Ok(true)
+}
+
+/// Returns true only if `left` is a bag or its domain, and `right` has its kind but another number of keys.
+fn has_other_size(reader: &mut StateReader, left: Value, right: Value) -> Fallible<bool> {
+    let bag = match reader.get_store().get_kind(right) {
+        Kind::Function => bags::find_bag(reader, left).map(|_| left),
+        Kind::Set => bags::find_key_bag(reader, left),
+        _ => None,
+    };
+    let size = bag.map(|bag| bags::measure_bag(reader, bag, false));
+    let size = size.transpose()?.flatten();
+    Ok(size.is_some_and(|size| size as usize != reader.get_store().get_items(right).len()))
 }
 
 /// Returns `None` if the values in `slots` may be incomparable with those of the successor.

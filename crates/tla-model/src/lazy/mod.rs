@@ -4,6 +4,7 @@
 //! built from parts, such as a record with lazy items, or a set part with an added element. A slot is read, and the query
 //! recorded, only when a lazy value is *forced* or tested.
 
+pub mod bags;
 pub mod cells;
 mod equality;
 pub mod projection;
@@ -34,6 +35,8 @@ enum LazyValue {
     Edit(projection::Edit),
     /// The domain of a projected function.
     Keys(Value),
+    /// Stands for every value in a speculation, which ends if it is forced.
+    Opaque,
 }
 
 #[derive(Clone, Default)]
@@ -46,6 +49,8 @@ pub struct StateReader {
     pub is_projecting: bool,
     /// The slots and keys of the projections that have been read.
     projections: Vec<(usize, Value, Stamp)>,
+    /// The shapes, keys and counts of the bags that have been read.
+    known_counts: Vec<(usize, Value, Value, Stamp)>,
     /// One query has read the codes of all slots of the part that is being forced.
     is_span_recorded: bool,
     /// By shape.
@@ -76,6 +81,7 @@ impl StateReader {
     pub fn begin_evaluation(&mut self, root: Option<usize>) {
         self.recorder.begin_evaluation(root);
         self.projections.clear();
+        self.known_counts.clear();
         self.lazy_values.clear();
         self.lazy_items.clear();
         self.get_store().stack.clear();
@@ -118,6 +124,18 @@ impl StateReader {
         }
     }
 
+    pub fn create_opaque_value(&mut self) -> Value {
+        self.add_lazy_value(LazyValue::Opaque)
+    }
+
+    #[inline]
+    pub fn force_unless_opaque(&mut self, value: Value) -> Fallible<Value> {
+        match value.to_lazy_value().map(|index| self.lazy_values[index]) {
+            Some(LazyValue::Opaque) => Ok(value),
+            _ => self.force_value(value),
+        }
+    }
+
     fn force_lazy_value(&mut self, value: Value) -> Fallible<Value> {
         let Some(shape) = value.to_part() else {
             return match self.lazy_values[value.to_lazy_value().expect("the value is lazy")] {
@@ -129,6 +147,7 @@ impl StateReader {
                     Ok(self.get_store().get_items(cell)[0])
                 }
                 LazyValue::Edit(edit) => projection::force_edit(self, edit),
+                LazyValue::Opaque => Err(Fault::UnknownInput),
                 LazyValue::Keys(function) => projection::read_domain(self, function),
             };
         };
@@ -146,6 +165,7 @@ impl StateReader {
             ShapeKind::Scalar => self.read_slot(self.get_layout().shapes[shape].slots.start),
             ShapeKind::Function { domain, .. } => self.force_function(value, domain),
             ShapeKind::Set { .. } => sets::read_elements(self, shape, |_| u32::MAX),
+            ShapeKind::Bag { .. } => bags::force_part(self, shape),
             ShapeKind::Cells(_) => cells::find_cells(self, value)
                 .expect("the shape has cells")
                 .force_value(self),

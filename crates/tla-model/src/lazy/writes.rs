@@ -1,9 +1,9 @@
 //! From the lazy value of a primed variable to the slots that a step writes.
 
-use super::StateReader;
 use super::cells::find_cells;
 use super::projection::find_edit;
 use super::sets::{SetPart, find_set_part};
+use super::{StateReader, bags};
 use crate::fault::{Fallible, Fault};
 use crate::layout::{Layout, ShapeKind};
 use crate::memo::{StepBuilder, Update};
@@ -48,10 +48,17 @@ pub fn record_writes(
         }
         return Ok(());
     }
-    if record_edits(reader, layout, shape, value, step) {
+    let is_recorded = match bags::find_bag(reader, value) {
+        Some(base) => base == shape && bags::record_edits(reader, layout, shape, value, step)?,
+        None => record_edits(reader, layout, shape, value, step),
+    };
+    if is_recorded {
         return Ok(());
     }
     let value = reader.force_value(value)?;
+    if let ShapeKind::Bag { .. } = layout.shapes[shape].kind {
+        return bags::record_value(reader, layout, shape, value, step);
+    }
     (reader.inputs.codec).split_value(layout, shape, value, &mut |slot, code| {
         step.set_code(layout, slot, code);
     })

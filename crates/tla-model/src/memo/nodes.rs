@@ -6,7 +6,7 @@
 use super::Inputs;
 use super::step::join_halves;
 use crate::fault::Fault;
-use crate::layout::{Bits, ValueCodec};
+use crate::layout::{BAG_SCALAR_COUNT, Bits, ValueCodec};
 use crate::value::Value;
 
 /// The cell has not been evaluated yet.
@@ -36,6 +36,11 @@ pub const EACH: u32 = 9;
 /// The cell of a nested tree, then the cells for when it misses, hits, and has an evaluation error.
 /// It *hits* if it reaches a step or [`Fault::Refuted`].
 pub const CONDITION: u32 = 10;
+/// A [`CONDITION`] with this operand *collects*: it has the cell of a fork whose steps name elements, the cell
+/// for an evaluation error, and a table from the list of those elements to a cell.
+pub const COLLECTION_OPERAND: usize = 1;
+/// One with this operand is a [`Query::Bag`]: it has the shape, and a table from the list to a cell.
+pub const BAG_OPERAND: usize = 2;
 pub const STEP: u32 = 11;
 const SUMMARY: u32 = 12;
 /// The cell of a nested tree whose leaves are [`WRITES`], then the cells for when it succeeds and when it fails.
@@ -44,6 +49,9 @@ pub const ASSIGNMENT: u32 = 13;
 /// Has the form of a [`STEP`].
 pub const WRITES: u32 = 14;
 pub const OCCUPANCY: u32 = 15;
+/// Added to the shape in the operand of an [`OCCUPANCY`] for [`Query::BagSize`].
+const BAG_FLAG: usize = 1 << 27;
+const WEIGHT_FLAG: usize = 1 << 26;
 
 /// Marks the cell of a deferred query among the steps of a traversal.
 pub const DEFERRED_FLAG: u32 = 1 << 30;
@@ -73,6 +81,10 @@ pub enum Query {
     Unchanged(usize, usize),
     /// The result of [`Inputs::count_occupied_slots`].
     Occupancy(usize),
+    /// The result of [`Inputs::measure_bag`].
+    BagSize(usize, bool),
+    /// The result of [`Inputs::identify_bag`].
+    Bag(usize),
 }
 
 #[inline]
@@ -138,6 +150,14 @@ impl Query {
                 DESCRIPTOR_LENGTH,
             ),
             Self::Occupancy(shape) => create(&[create_header(OCCUPANCY, shape)], DESCRIPTOR_LENGTH),
+            Self::Bag(shape) => create(
+                &[create_header(CONDITION, BAG_OPERAND), shape as u32],
+                DESCRIPTOR_LENGTH,
+            ),
+            Self::BagSize(shape, is_weighted) => {
+                let operand = shape | BAG_FLAG | if is_weighted { WEIGHT_FLAG } else { 0 };
+                create(&[create_header(OCCUPANCY, operand)], DESCRIPTOR_LENGTH)
+            }
             Self::Unchanged(start, end) => {
                 create(&[create_header(UNCHANGED, start), end as u32], 3)
             }
@@ -168,6 +188,10 @@ pub fn answer_query(nodes: &[u32], node: usize, inputs: &Inputs) -> Answer {
         MASKED => node + 3 + usize::from(read_code() & nodes[node + 1] == nodes[node + 2]),
         SPARSE => return Answer::Edge(node + 2, read_code() & nodes[node + 1]),
         SLOT => return Answer::Edge(node + 1, inputs.get_code(slot)),
+        OCCUPANCY if slot & BAG_FLAG != 0 => {
+            let size = inputs.measure_bag(slot % WEIGHT_FLAG, slot & WEIGHT_FLAG != 0);
+            return Answer::Edge(node + 1, size.map_or(u32::MAX, u32::from));
+        }
         OCCUPANCY => {
             return Answer::Edge(node + 1, inputs.count_occupied_slots(get_operand(header)));
         }
@@ -219,12 +243,21 @@ impl Tracer for () {
     const IS_ACTIVE: bool = false;
 }
 
+pub fn trace_bag(shape: usize, inputs: &Inputs, tracer: &mut impl Tracer) {
+    let shape = &inputs.codec.layout.shapes[shape];
+    (shape.kind.get_runs().iter()).for_each(|run| tracer.read_bits(run.bits, u32::MAX));
+    (shape.slots.end - BAG_SCALAR_COUNT..shape.slots.end).for_each(|slot| tracer.read_slot(slot));
+}
+
 /// Tells `tracer` what [`answer_query`] reads.
 pub fn trace_query(nodes: &[u32], node: usize, inputs: &Inputs, tracer: &mut impl Tracer) {
     let header = nodes[node];
     match get_kind(header) {
         DENSE | CLASSES => tracer.read_bits(unpack_bits(header), u32::MAX),
         MASKED | SPARSE => tracer.read_bits(unpack_bits(header), nodes[node + 1]),
+        OCCUPANCY if get_operand(header) & BAG_FLAG != 0 => {
+            trace_bag(get_operand(header) % WEIGHT_FLAG, inputs, tracer);
+        }
         OCCUPANCY => (inputs.get_slots(get_operand(header)).iter())
             .for_each(|slot| tracer.read_bits(slot.bits, u32::MAX)),
         CONTAINS if nodes[node + 2] == 0 => {

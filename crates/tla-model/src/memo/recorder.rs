@@ -1,7 +1,7 @@
 //! Extends a decision tree while the evaluator runs.
 
 use super::nodes::{EMPTY, FIRST_FAULT, STEP, UNKNOWN, WRITES};
-use super::{EncodedStep, Forest, Inputs, Query, StepBuilder, Stop};
+use super::{ElementList, EncodedStep, Forest, Inputs, Query, StepBuilder, Stop};
 use crate::fault::{Fallible, Fault};
 
 /// Marks the index of a step that is in no tree.
@@ -132,6 +132,29 @@ impl Recorder {
         self.cursor = Some(target);
         self.skip_known_path(inputs)?;
         [Ok(false), Ok(true), Err(Fault::Evaluation)][target - cell - 1]
+    }
+
+    /// Starts a collection, and returns the cell of its fork.
+    pub fn begin_collection(&mut self) -> Option<usize> {
+        Some(self.forest.follow_collection(self.cursor?))
+    }
+
+    /// Like [`Self::end_condition`], for a collection. Returns `None` after an evaluation error.
+    pub fn end_collection(
+        &mut self,
+        cell: usize,
+        result: Fallible<()>,
+        inputs: &Inputs,
+    ) -> Fallible<Option<ElementList>> {
+        self.cursor = Some(cell);
+        let (Ok(()) | Err(Fault::Evaluation)) = result else {
+            return result.map(|()| None);
+        };
+        let elements = (self.forest).collect_elements(cell, inputs, &mut self.steps, &mut ());
+        let elements = elements.expect("the tree covers the state that it has learned");
+        let ensure_cell = |elements: &ElementList| self.forest.ensure_list_cell(cell + 2, elements);
+        self.cursor = Some(elements.as_ref().map_or(cell + 1, ensure_cell));
+        self.skip_known_path(inputs).map(|()| elements)
     }
 
     /// Fails with [`Fault::Known`] if the rest of the current branch is in the tree. An evaluation

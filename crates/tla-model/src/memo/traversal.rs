@@ -7,7 +7,10 @@ use super::nodes::*;
 use super::{Forest, Inputs, Stop};
 use crate::fault::Fault;
 use crate::layout::list_bits;
+use crate::planted::PlantedFault;
 use crate::value::Value;
+
+pub type ElementList = smallvec::SmallVec<[Value; 8]>;
 
 impl Forest {
     /// Follows the tree in `cell`, and appends the index of each step that it reaches to `steps`.
@@ -46,7 +49,13 @@ impl Forest {
                 }
                 FORK => return self.trace_fork::<T, DEFERS>(node, inputs, steps, tracer),
                 EACH => return self.trace_elements::<T, DEFERS>(node, inputs, steps, tracer),
-                CONDITION => self.test_condition(node + 1, inputs, steps, tracer)?,
+                CONDITION => match get_operand(self.nodes[node]) {
+                    COLLECTION_OPERAND => {
+                        self.follow_collected_elements(node + 1, inputs, steps, tracer)?
+                    }
+                    BAG_OPERAND => self.follow_bag(node, inputs, tracer)?,
+                    _ => self.test_condition(node + 1, inputs, steps, tracer)?,
+                },
                 ASSIGNMENT => return self.traverse_assignment(node + 1, inputs, steps),
                 _ if DEFERS && tracer.defers_query() => {
                     steps.push(cell as u32 | DEFERRED_FLAG);
@@ -125,6 +134,60 @@ impl Forest {
         Ok(())
     }
 
+    /// Returns the elements that the fork in `cell` names, or `None` if it has an evaluation error.
+    pub(super) fn collect_elements<T: Tracer>(
+        &mut self,
+        cell: usize,
+        inputs: &Inputs,
+        steps: &mut Vec<u32>,
+        tracer: &mut T,
+    ) -> Result<Option<ElementList>, Stop> {
+        let step_count = steps.len();
+        let result = self.trace_cell::<T, false>(cell, inputs, steps, tracer);
+        let elements = steps
+            .drain(step_count..)
+            .map(|step| self.get_step(step).get_element());
+        match result {
+            Err(Stop::Fault(Fault::Evaluation)) => Ok(None),
+            result => result.map(|()| Some(elements.collect())),
+        }
+    }
+
+    /// Returns the cell that the elements of the fork in `cell` select.
+    #[inline(never)]
+    fn follow_collected_elements<T: Tracer>(
+        &mut self,
+        cell: usize,
+        inputs: &Inputs,
+        steps: &mut Vec<u32>,
+        tracer: &mut T,
+    ) -> Result<usize, Stop> {
+        let Some(elements) = self.collect_elements(cell, inputs, steps, tracer)? else {
+            return Ok(cell + 1);
+        };
+        let is_truncated = elements.len() > 1 && PlantedFault::TruncatedCollection.is_planted();
+        let length = if is_truncated { 1 } else { elements.len() };
+        self.find_list_cell(cell + 2, &elements[..length])
+    }
+
+    /// Returns the cell that the value of the bag selects at the `node` of a [`Query::Bag`].
+    #[inline(never)]
+    fn follow_bag(
+        &self,
+        node: usize,
+        inputs: &Inputs,
+        tracer: &mut impl Tracer,
+    ) -> Result<usize, Stop> {
+        let shape = self.nodes[node + 1] as usize;
+        trace_bag(shape, inputs, tracer);
+        self.find_list_cell(node + 2, &inputs.identify_bag(shape))
+    }
+
+    fn find_list_cell(&self, descriptor: usize, list: &[Value]) -> Result<usize, Stop> {
+        let index = self.element_lists.get(list).ok_or(Stop::Unknown)?;
+        find_edge(&self.nodes, descriptor, *index).ok_or(Stop::Unknown)
+    }
+
     fn trace_fork<T: Tracer, const DEFERS: bool>(
         &mut self,
         node: usize,
@@ -176,7 +239,14 @@ impl Forest {
     /// Tells `tracer` what decides the elements of the fork `node` whose cells are not empty.
     fn trace_set(&self, node: usize, inputs: &Inputs, tracer: &mut impl Tracer) {
         let shape = get_operand(self.nodes[node]);
-        tracer.read_slot(inputs.codec.layout.shapes[shape].slots.end - 1);
+        let (layout, last_slot) = (
+            &inputs.codec.layout,
+            inputs.codec.layout.shapes[shape].slots.end - 1,
+        );
+        tracer.read_slot(last_slot);
+        if layout.slots[last_slot].is_bag_scalar {
+            tracer.read_slot(last_slot - 1);
+        }
         let empty_masks = &self.nodes[node + 1 + DESCRIPTOR_LENGTH..];
         for (run, empty_mask) in get_runs(inputs, shape).iter().zip(empty_masks) {
             tracer.read_bits(run.bits, !empty_mask);
@@ -243,7 +313,11 @@ impl Forest {
         // Only elements with a subtree need to be merged with the flags.
         let is_relevant =
             |&other: &Value| find_cell(self, other).is_none_or(|cell| self.nodes[cell] != EMPTY);
-        if others.iter().any(is_relevant) {
+        if others
+            .iter()
+            .chain(inputs.get_rare_keys(shape))
+            .any(is_relevant)
+        {
             for (element, flag) in inputs.list_elements(shape).map_err(Stop::Fault)? {
                 let cell = flag.map_or_else(
                     || find_cell(self, element),

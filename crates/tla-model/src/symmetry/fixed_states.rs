@@ -116,7 +116,7 @@ impl RequirementBuilder<'_> {
                 let values = elements.map(|it| vec![Value::EMPTY_SET, create_singleton(store, it)]);
                 Some((Value::EMPTY_SET, slots.zip(values).collect()))
             }
-            ShapeKind::Scalar | ShapeKind::Function { .. } => None,
+            ShapeKind::Scalar | ShapeKind::Function { .. } | ShapeKind::Bag { .. } => None,
         }
     }
 
@@ -152,7 +152,7 @@ impl RequirementBuilder<'_> {
         let is_whole = |side: &usize| match shapes[*side].kind {
             ShapeKind::Scalar => true,
             ShapeKind::Set { universe, .. } => universe == Value::EMPTY_SET,
-            ShapeKind::Function { .. } | ShapeKind::Cells(_) => false,
+            ShapeKind::Function { .. } | ShapeKind::Cells(_) | ShapeKind::Bag { .. } => false,
         };
         if let Some(side) = [0, 1].into_iter().find(is_whole) {
             let slot = shapes[side].slots.start;

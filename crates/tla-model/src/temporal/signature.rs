@@ -152,6 +152,7 @@ impl SignatureWriter {
                 self.write_list(operands)?;
                 Token::Builtin(discriminant(builtin))
             }
+            NodeKind::Bag(_, operands) => return grow_stack(|| self.write_code(operands.last()?)),
             NodeKind::HigherOrder(builtin, registers, body, operands) => {
                 self.write_list(operands)?;
                 self.write_body(registers.iter().copied(), body)?;

@@ -68,7 +68,16 @@ fn permute_items(store: &mut Store, permutation: Value, value: Value) -> Value {
     }
 }
 
-/// `key :> item @@ function`.
+/// `entries` are pairs of a key and an item, in the order of the keys.
+pub fn create_function(store: &mut Store, entries: &[(Value, Value)]) -> Value {
+    let start = store.stack.len();
+    store.stack.extend(entries.iter().map(|entry| entry.0));
+    let domain = store.finish_sorted_set(start);
+    store.stack.extend(entries.iter().map(|entry| entry.1));
+    store.finish_function(domain, start)
+}
+
+/// `key :> item @@ function`, or `function` without `key` if `item` is `Value::NONE`.
 pub fn set_item(store: &mut Store, function: Value, key: Value, item: Value) -> Value {
     let start = store.stack.len();
     let domain = push_edited_items(store, function, key, item);
@@ -87,7 +96,12 @@ fn push_edited_items(store: &mut Store, function: Value, key: Value, item: Value
     let mut domain = store.get_domain(function).expect("the value is a function");
     let (start, length) = (store.stack.len(), store.get_items(function).len());
     store.push_items(function, 0..length);
-    if let Some(index) = store.find_element(domain, key) {
+    if item == Value::NONE {
+        if let Some(index) = store.find_element(domain, key) {
+            store.stack.remove(start + index);
+            domain = sets::select_elements(store, domain, |_, other| other != key);
+        }
+    } else if let Some(index) = store.find_element(domain, key) {
         store.stack[start + index] = item;
     } else if store.is_indexed(domain) && store.get_integer(key) == Ok(length as i32 + 1) {
         store.stack.push(item);

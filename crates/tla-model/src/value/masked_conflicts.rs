@@ -51,6 +51,11 @@ impl Store {
         Err(Fault::Evaluation)
     }
 
+    /// Whether [`Self::check_masked_conflicts`] fails on `values`.
+    pub fn has_masked_conflict(&self, values: &[Value]) -> bool {
+        self.has_conflict(values.into())
+    }
+
     /// Whether a permutation may reorder the elements of `set`.
     pub fn is_reorderable(&self, set: Value) -> bool {
         self.get_items(set).len() > 1 && self.has_model_value(set)

@@ -3,12 +3,15 @@
 use itertools::Itertools;
 
 use crate::productions::Type::{self, *};
-use crate::productions::{PRELUDE, VARIABLES, list_failing_productions, list_productions};
+use crate::productions::{
+    PRELUDE, VARIABLES, Variable, list_failing_productions, list_productions,
+};
 
 pub struct Generator {
     pub random: fastrand::Rng,
     /// Lists further productions, which a third of the expressions use.
     pub list_extensions: fn(Type) -> &'static [&'static str],
+    pub variables: Vec<Variable>,
     locals: Vec<(Type, String)>,
     local_count: usize,
     /// The percentage of expressions that have the wrong type or use a failing production.
@@ -20,7 +23,11 @@ const TYPES: [Type; 10] = [
 ];
 
 fn parse_type(letter: char) -> Option<Type> {
-    Some(TYPES["BIPHMOTSQV".find(letter)?])
+    match letter {
+        'G' => Some(Bag),
+        'L' => Some(History),
+        _ => Some(TYPES["BIPHMOTSQV".find(letter)?]),
+    }
 }
 
 impl Generator {
@@ -28,6 +35,7 @@ impl Generator {
         Self {
             random: fastrand::Rng::with_seed(seed),
             list_extensions: |_| &[],
+            variables: VARIABLES.to_vec(),
             locals: Vec::new(),
             local_count: 0,
             error_percentage: get_error_percentage(seed),
@@ -141,7 +149,7 @@ impl Generator {
                 )
             }
             _ => {
-                let (name, _, assignments) = VARIABLES[variable];
+                let (name, _, assignments) = self.variables[variable];
                 let template = assignments[self.random.usize(..assignments.len())]
                     .replace('?', &format!("{name}'"));
                 format!(

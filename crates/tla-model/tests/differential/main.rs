@@ -1,6 +1,7 @@
 //! Compares lowered models with the reference interpreter, state by state.
 
 mod assignments;
+mod bags;
 mod generator;
 mod learning;
 mod nesting;
@@ -12,6 +13,7 @@ mod tables;
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use fleetcheck_model::{Expander, Expansion, Fairness, Instance, Model, Outcome, PropertyKind};
@@ -28,11 +30,15 @@ const STATE_COUNT: usize = 150;
 const MAX_STATE_COUNT: usize = 2_000;
 
 fn load_specification(module: &str, config: &str) -> Specification {
+    load_with_libraries(module, config, &[])
+}
+
+fn load_with_libraries(module: &str, config: &str, libraries: &[PathBuf]) -> Specification {
     let directory = tempfile::tempdir().unwrap();
     let paths = ["Random.tla", "Random.cfg"].map(|name| directory.path().join(name));
     std::fs::write(&paths[0], module).unwrap();
     std::fs::write(&paths[1], config).unwrap();
-    load_files(&paths[0], &paths[1], &[]).unwrap_or_else(|error| panic!("{error}"))
+    load_files(&paths[0], &paths[1], libraries).unwrap_or_else(|error| panic!("{error}"))
 }
 
 struct Reference<'a> {

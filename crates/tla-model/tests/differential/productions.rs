@@ -14,6 +14,10 @@ pub enum Type {
     Queue,
     /// From some processes to integers.
     Votes,
+    /// From some messages to integers.
+    Bag,
+    /// A sequence of messages.
+    History,
 }
 
 use Type::*;
@@ -139,6 +143,41 @@ pub fn list_productions(kind: Type) -> &'static [&'static str] {
             "[%P \\in $T |-> $I]",
             "[$V EXCEPT ![$P] = $I]",
         ],
+        Bag => &[
+            "network",
+            "network",
+            "inboxes[$P]",
+            "EmptyBag",
+            "SetToBag($S)",
+            "($G (+) SetToBag({$M}))",
+            "(SetToBag($S) (+) $G)",
+            "($G (+) $G)",
+            "($G (-) SetToBag({$M}))",
+            "($G (-) $G)",
+            "WithMessage($M, $G)",
+            "WithoutMessage($M, $G)",
+            "Increment($G, $M)",
+            "Discard($G, $S, 1)",
+            "($M :> 2 @@ $G)",
+            "(LET %G == $G IN [key% \\in DOMAIN % \\ $S |-> %[key%]])",
+            "[%M \\in DOMAIN network \\ $S |-> network[%]]",
+            "[%M \\in DOMAIN network |-> IF $B THEN 1 ELSE network[%]]",
+            "(LET copy == Increment(network, $M) IN [%M \\in DOMAIN network |-> copy[%]])",
+            "[%M \\in DOMAIN $G |-> IF $B THEN 1 ELSE 2]",
+            "Select($G, LAMBDA %M : $B)",
+            "BagOfAll(LAMBDA %M : $M, network)",
+            "(IF $B THEN $G ELSE $G)",
+        ],
+        History => &[
+            "histories[owner]",
+            "histories[$P]",
+            "<<>>",
+            "Append($L, $M)",
+            "($L \\o <<$M>>)",
+            "SelectSeq($L, LAMBDA %M : $B)",
+            "(LET %L == $L IN SubSeq(%, 1, Len(%) - 1))",
+            "(LET %L == $L IN IF % = <<>> THEN % ELSE [% EXCEPT ![1] = $M])",
+        ],
     }
 }
 
@@ -203,12 +242,26 @@ pub fn list_failing_productions(kind: Type) -> &'static [&'static str] {
             "($V @@ $H :> 0)",
             "[$V EXCEPT ![$I] = 0]",
         ],
-        Phase | Optional => &["$I"],
+        Bag => &[
+            "($I :> 1 @@ $G)",
+            "($G (+) SetToBag({[round |-> $H, sender |-> $P]}))",
+            "($G (-) SetToBag({$I}))",
+            "($G (-) ($M :> -1))",
+            "($M :> 0 @@ $G)",
+            "($M :> $H @@ $G)",
+            "[$G EXCEPT ![$M] = @ - 1]",
+            "[%M \\in DOMAIN network |-> 2 \\div (network[%] - $I)]",
+            "[%M \\in DOMAIN network \\cup $S |-> network[%]]",
+            "(SetToBag({$I}) (+) ($G (-) $G))",
+        ],
+        Phase | Optional | History => &["$I"],
     }
 }
 
-/// Each variable with its initial value and its assignments, in which `?` is the primed variable.
-pub const VARIABLES: [(&str, &str, &[&str]); 9] = [
+/// A variable with its initial value and its assignments, in which `?` is the primed variable.
+pub type Variable = (&'static str, &'static str, &'static [&'static str]);
+
+pub const VARIABLES: [Variable; 9] = [
     ("flag", "= FALSE", &["? = ($B)", "? \\in BOOLEAN"]),
     (
         "count",

@@ -15,7 +15,11 @@ const BATCH_LENGTH: usize = 12;
 const BATCH_COUNT: usize = 8;
 
 /// Each is an initial value and an assignment to `$`, with `n` and `m` in `N`, `v` in `V` and `i` in `0..2`.
-const VARIABLES: [(&str, &str); 12] = [
+const VARIABLES: [(&str, &str); 13] = [
+    (
+        "<<>>",
+        "IF Cardinality(DOMAIN $) > 3 THEN <<>> ELSE (<<n, m, v>> :> (1 + i * Cardinality(DOMAIN $))) @@ $",
+    ),
     (
         "[a \\in N \\X N |-> [b \\in V |-> [c \\in N |-> 0]]]",
         "[$ EXCEPT ![n, m][v][m] = i]",

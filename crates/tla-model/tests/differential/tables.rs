@@ -10,6 +10,7 @@ use itertools::Itertools;
 use crate::load_specification;
 
 const MAX_BATCH_LENGTH: usize = 40;
+const OVERFLOW_FAILURE: FailureId = 1;
 
 thread_local! {
     /// The successors that were dropped for one with a lesser origin.
@@ -128,6 +129,10 @@ fn compare_origins(
         )
     };
     expander.expand_without_repeats(&states.concat(), &mut expansion, &mut []);
+    // An overflow restarts the search, unless the successor is dropped before it is encoded.
+    if (expansion.failures.iter()).any(|failure| failure.1 == OVERFLOW_FAILURE) {
+        return true;
+    }
     expansion.index_successors(states.len());
     let (expected, full_count) = (describe(&expansion), expansion.get_transitions().len());
     expander.expand_numbered_states(&states.concat(), &numbers, &mut expansion, &mut []);

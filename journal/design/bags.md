@@ -1,0 +1,44 @@
+# Bags
+
+## The problem
+
+A function from messages to counts was one slot. Each step created, hashed, encoded and permuted a new value, and each operator on the whole bag
+made a decision tree branch on that value. BookKeeper took 130 µs a state, and `Commit.tla` with 864 permutations 60 µs. A set of messages costs about 2.
+
+## The encoding
+
+| Option | Outcome |
+|---|---|
+| Keep the slot, and cache the images of its keys | A prototype gained 2.5 times on BookKeeper. Every new bag still costs a microsecond. |
+| A small count slot per key, with an escape code | Not built. One escape would give every key an extension in each row, and the table of a fork would have the delivered messages in its key. Three counts, absence and the escape need as many bits as flags do. |
+| A slot per type, sender and receiver | Not built. It needs no sampled keys, but most states would have several escapes, and forks would need a new kind of node. |
+| **One flag per frequent key and count, and two slots for the rest** | Chosen. Forks, masks, permutations and digests work as for sets, and a branch knows its count. |
+
+With one slot for the rest, every send would read it to learn that its message is absent, which puts that slot into the key of the table. So the rare counts of flagged keys have
+their own slot, which is nearly always empty. No unsampled key or count restarts a search, unless it exceeds the overflow area. A count that is no integer does, and so does one
+below 1 if all sampled counts were positive: that invariant spares `(+)` and `BagCardinality` the test of every count.
+
+## The operators
+
+| Idiom | Evaluation |
+|---|---|
+| `b[m]`, `m \in DOMAIN b`, `EXCEPT`, `@@` | The flags of one key, and an edit |
+| `(+)`, `(-)`, `DOMAIN b \ S`, `DOMAIN b \cup S` | An edit per key of the other operand |
+| `BagCardinality`, `Cardinality(DOMAIN b)`, `b = EmptyBag` | One query for the size |
+| A quantifier over `DOMAIN b`, or over the union of two domains | A fork |
+| A filter, `CHOOSE`, `[m \in DOMAIN b \|-> e]`, a fold | A *collection*: a nested fork names the keys that matter, and the tree branches on their list. For a constructor those are the changed keys. For a fold they are those on which the operator does not return an opaque accumulator. |
+| Anything else | One query for the whole value, as before |
+
+Evaluating a constructor on every possible entry, as filters over sets do, had gained 20% in the prototype: each miss costs as much as the universe is large. A collection evaluates only present keys, once per path.
+
+## Soundness
+
+- A value has one encoding: an entry is a flag if it has one, and otherwise its key selects the slot. The flags are closed under the symmetry.
+- The flagged keys are comparable with each other, also in every order, and with those of the remainder; any other value overflows. So a flagged key is read without a comparison.
+  Any other key is compared with the flagged ones, and then with the remainder. If the first fails, the whole bag decides. So does it if a key may be incomparable only with a removed one.
+- A shortcut yields a value only if no evaluation in it has failed, and it evaluates no less than the definition, except for items that it copies and counts that the layout guarantees. After a failure, the definition runs.
+  So errors, and their order, are those of the definition. The shortcuts that may evaluate more (`CHOOSE`, and a quantifier over a union) are speculations with a budget.
+- A collection is a function of the answers in its fork, so equal lists continue alike. The code after it reads whatever else it needs.
+- An operator that returns an opaque accumulator without a query returns every accumulator. A fold whose order is watched for the `SYMMETRY` takes no shortcut, so its doubt does not depend on the layout.
+
+`tests/differential/bags.rs` generates specifications with all of these idioms, with histories, and with keys and counts of other kinds. Of 100, between 21 and 65 reach each shortcut, and the tests catch seven planted faults.

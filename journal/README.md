@@ -94,6 +94,7 @@ The third fix to one mechanism starts with a review of its design note.
 | Note | Decision |
 |---|---|
 | [The replicated log](design/replicated-log.md) | Fixed members, a bootstrap by a client, recovery by granted votes, and the migration |
+| [Rolling upgrades](design/rolling-upgrades.md) | Builds with one log schema share the log but no search; a verdict is reused by a hash of its request |
 | [Backup and restore](design/backup-and-restore.md) | A restore appends, and skips the ids that a lost cluster may have assigned |
 | [Wide voter set](design/wide-voter-set.md) | Every node of a cluster file votes, through relays |
 | [Restarted members](design/restarted-members.md) | A restarted node does not vote until it is admitted |

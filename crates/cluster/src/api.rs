@@ -64,6 +64,9 @@ pub(crate) enum Request {
         deleted_count: Option<u64>,
     },
     RevokeToken(TokenId),
+    /// Holds the hash of a request.
+    FindReusableRun(String),
+    SetPaused(bool),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -92,6 +95,8 @@ pub(crate) enum Response {
     DeletedCount(u64),
     Restored(Vec<RestoreReport>),
     TokenRevoked,
+    ReusableRun(Option<RunHandle>),
+    PauseSet,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -180,8 +185,10 @@ pub(crate) fn summarize_run(run: &Run, live: &LiveStatus) -> RunSummary {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
     pub leader: Leader,
-    /// The build of the leader, and so of every node that is up.
+    /// The build of the leader, and so of every worker that searches.
     pub build_id: String,
+    /// Only the runs that have started get workers.
+    pub is_paused: bool,
     pub members: Vec<MemberStatus>,
     /// The runs that have not ended, oldest first.
     pub queue: Vec<RunSummary>,
@@ -201,7 +208,7 @@ pub struct MemberStatus {
     pub is_caught_up: bool,
     /// Time since the node last answered, if it has answered this leader.
     pub silence: Option<Duration>,
-    /// The node's build, if the leader refuses the node for it.
+    /// The node's build, if that is not the leader's. It does not search, and is up only if both have one log schema.
     pub other_build: Option<String>,
     /// The paths of the node's logs of an earlier release that may hold runs which the cluster lacks.
     pub unrestored_logs: Vec<String>,

@@ -56,11 +56,17 @@ impl LocalLog {
     }
 
     /// Saves a run that has ended. It is durable on return.
-    pub fn save_run(&self, submission: Submission, outcome: Outcome) -> Result<Run> {
+    pub fn save_run(
+        &self,
+        submission: Submission,
+        outcome: Outcome,
+        build_id: &str,
+    ) -> Result<Run> {
         self.with_store(|store| {
             let id = store.read_local_state()?.last_run_id + 1;
             let run = Run {
                 epoch: 1,
+                build_id: build_id.to_owned(),
                 outcome: Some(outcome),
                 ..Run::new(id, Arc::new(submission))
             };
@@ -71,6 +77,13 @@ impl LocalLog {
 
     pub fn get_run(&self, id: RunId) -> Result<Option<Run>> {
         self.read_store(|store| store.read_run(id))
+    }
+
+    /// Returns the last run that `build_id` has decided, and whose request has `request_hash`.
+    pub fn find_reusable_run(&self, request_hash: &str, build_id: &str) -> Result<Option<Run>> {
+        self.read_store(|store| {
+            store.find_reusable_run(&store.read_local_state()?, request_hash, build_id)
+        })
     }
 
     /// Returns the last `max_count` runs, newest first.
@@ -159,7 +172,7 @@ mod tests {
                 let log = &log;
                 scope.spawn(move || {
                     let submission = Submission::new(RunSpec::new(format!("{index}.m"), ""));
-                    let run = log.save_run(submission, Outcome::Cancelled).unwrap();
+                    let run = log.save_run(submission, Outcome::Cancelled, "").unwrap();
                     assert_eq!(log.get_run(run.id).unwrap(), Some(run));
                 });
             }

@@ -32,8 +32,10 @@ const REVOCATION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 pub struct NodeOptions {
     pub config: ClusterConfig,
     pub node_id: NodeId,
-    /// Identifies the sources of this binary. Nodes connect only to nodes of the same build.
+    /// Identifies the sources of this binary. Only nodes of one build search together.
     pub build_id: &'static str,
+    /// Nodes with equal values share a log.
+    pub log_schema_id: &'static str,
     pub data_directory: PathBuf,
     pub listener: std::net::TcpListener,
     pub thread_count: usize,
@@ -104,6 +106,16 @@ impl ClusterNode {
     }
 }
 
+/// Returns whether the process does its work, so that the next one may be restarted.
+pub type ReadinessProbe = Box<dyn Fn() -> bool + Send + Sync>;
+
+impl ClusterNode {
+    pub fn create_readiness_probe(&self) -> ReadinessProbe {
+        let member = self.member.clone();
+        Box::new(move || member.is_voting())
+    }
+}
+
 /// Two processes in one directory would overwrite each other's segments.
 pub(crate) fn lock_directory(directory: &Path) -> Result<File> {
     let path = directory.display();
@@ -166,7 +178,8 @@ async fn start_services(
     logs.record_members(&config.get_member_list())
         .map_err(mark_log_failure)?;
     let mut network = config.create_network(principal)?;
-    network.builds = Arc::new(BuildCheck::new(options.build_id));
+    network.builds =
+        Arc::new(BuildCheck::new(options.build_id).with_log_schema(options.log_schema_id));
     let acceptor = Acceptor::load(config.get_directory(), principal, network.clone())?;
     options.listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(options.listener)?;
@@ -261,6 +274,8 @@ pub(crate) async fn accept_socket(listener: &TcpListener) -> (TcpStream, SocketA
 }
 
 async fn accept_connections(listener: TcpListener, services: Arc<Services>) {
+    let deadline_services = services.clone();
+    tokio::spawn(async move { deadline_services.server.enforce_deadlines().await });
     loop {
         let (socket, peer) = accept_socket(&listener).await;
         let services = services.clone();
@@ -329,6 +344,7 @@ mod tests {
             config: ClusterConfig::create(directory.path(), nodes, true).unwrap(),
             node_id: 0,
             build_id: "test",
+            log_schema_id: "test",
             data_directory: directory.path().to_owned(),
             listener,
             thread_count: 1,

@@ -4,6 +4,7 @@
 //! is out of date.
 
 mod backup;
+mod deadlines;
 
 use std::io;
 use std::sync::Arc;
@@ -116,6 +117,11 @@ impl Server {
                 (self.member.propose_command(Command::RevokeToken(id))).await?;
                 Ok(Response::TokenRevoked)
             }
+            Request::FindReusableRun(request_hash) => self.find_reusable_run(request_hash).await,
+            Request::SetPaused(is_paused) => {
+                (self.member.propose_command(Command::SetPaused(is_paused))).await?;
+                Ok(Response::PauseSet)
+            }
             Request::Seal => self.seal_log().await,
             Request::ReserveIds(ids) => self.reserve_ids(ids).await,
             Request::RestoreRuns {
@@ -161,6 +167,15 @@ impl Server {
         Ok(Response::Submitted(
             handle.unwrap_or(RunHandle::new(id, &submission)),
         ))
+    }
+
+    async fn find_reusable_run(&self, request_hash: String) -> Result<Response, RequestError> {
+        self.member.confirm_leadership().await?;
+        let (state, build_id) = (self.get_state(), self.member.get_build_id().to_owned());
+        let find_run =
+            move |store: &Store| store.find_reusable_run(&state, &request_hash, &build_id);
+        let run = self.member.read_store(find_run).await?;
+        Ok(Response::ReusableRun(run.map(|run| run.get_handle())))
     }
 
     async fn cancel_run(&self, run: RunHandle) -> Result<Response, RequestError> {
@@ -310,6 +325,7 @@ impl Server {
         Ok(Response::Status(Box::new(ClusterStatus {
             leader: leader.ok_or(ProposeError::NotLeader)?,
             build_id: self.member.get_build_id().to_owned(),
+            is_paused: state.is_paused,
             members: self.member.list_members(),
             queue: state
                 .queue

@@ -156,6 +156,9 @@ pub struct TargetArguments {
     /// Start 3 coordinator and N worker processes on loopback, for each run
     #[arg(long, value_name = "N", conflicts_with = "cluster", value_parser = create_count_parser(MAX_LOCAL_WORKER_COUNT))]
     pub local_cluster: Option<usize>,
+    /// Return a saved verdict of the same sources, options and build, or follow such a run on the cluster
+    #[arg(long)]
+    pub reuse: bool,
     #[command(flatten)]
     pub log: LogArguments,
 }

@@ -9,6 +9,7 @@ mod dashboard;
 mod exit;
 mod file_replacement;
 mod files;
+mod health;
 mod java_operators;
 mod kept_files;
 mod model_files;

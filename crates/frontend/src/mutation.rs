@@ -74,8 +74,8 @@ impl MutationList {
         &self.sources[mutation.file].text[mutation.range.clone()]
     }
 
-    /// Returns the files that `mutations` change. Their ranges must not overlap.
-    pub fn apply_mutations(&self, mutations: &[&Mutation]) -> Vec<SourceFile> {
+    /// Returns the files that `mutations` change, each with its index. Their ranges must not overlap.
+    pub fn apply_mutations(&self, mutations: &[&Mutation]) -> Vec<(usize, SourceFile)> {
         let groups = mutations.iter().into_group_map_by(|it| it.file).into_iter();
         let apply_group = |(file, group): (usize, Vec<&&Mutation>)| {
             let mut source = self.sources[file].clone();
@@ -83,7 +83,7 @@ impl MutationList {
                 let text = pad_replacement(&source.text, &mutation.range, &mutation.replacement);
                 source.text.replace_range(mutation.range.clone(), &text);
             }
-            source
+            (file, source)
         };
         groups.map(apply_group).collect()
     }

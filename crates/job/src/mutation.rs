@@ -33,11 +33,14 @@ impl RunSpec {
         let mut spec = self.clone();
         // An edit can remove the last use of an input, and an edited translation differs from its algorithm.
         (spec.options.allow).extend([DoubtName::IneffectiveInput, DoubtName::StaleTranslation]);
-        for source in list.apply_mutations(mutations) {
-            let mut others = spec.config.iter_mut().chain(&mut spec.modules);
-            match others.find(|it| it.name == source.name) {
-                Some(file) => *file = source,
-                None => spec.model_text = source.text,
+        for (index, source) in list.apply_mutations(mutations) {
+            match (
+                index,
+                spec.modules.iter_mut().find(|it| it.name == source.name),
+            ) {
+                (0, _) => spec.model_text = source.text,
+                (2.., Some(module)) => *module = source,
+                _ => spec.config = Some(source),
             }
         }
         spec

@@ -17,6 +17,8 @@ pub struct LiveStatus {
     pub queue: Vec<RunId>,
     /// The nodes that have connected to this leader as workers, and the connected token workers, by id.
     pub workers: Vec<WorkerStatus>,
+    /// The workers that all runs could use. A busy run counts at most twice its members, or 16.
+    pub usable_worker_count: usize,
     /// The most recent events, oldest first.
     pub events: Vec<Event>,
 }

@@ -119,6 +119,26 @@ impl Client {
         })
     }
 
+    /// Returns a run of the request `spec` that the cluster's build has decided, or that has not ended.
+    pub fn find_reusable_run(
+        &mut self,
+        spec: &fleetcheck_job::RunSpec,
+    ) -> Result<Option<RunHandle>, ClientError> {
+        self.call(
+            Request::FindReusableRun(spec.compute_request_hash()),
+            |response| match response {
+                Response::ReusableRun(handle) => Some(handle),
+                _ => None,
+            },
+        )
+    }
+
+    pub fn set_paused(&mut self, is_paused: bool) -> Result<(), ClientError> {
+        self.call(Request::SetPaused(is_paused), |response| {
+            matches!(response, Response::PauseSet).then_some(())
+        })
+    }
+
     /// Returns the run as soon as it has ended, or else after `wait`.
     pub fn wait_for_run(
         &mut self,

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fleetcheck_engine::{LedgerEntry, Progress};
 use fleetcheck_job::{
@@ -30,6 +30,9 @@ pub struct Submission {
     /// Random, and equal in all attempts of one client. Versions up to 0.2.0 have none.
     #[serde(default)]
     pub request_id: Option<u64>,
+    /// The leader ends the run so long after `submitted_at_ms`.
+    #[serde(default)]
+    pub deadline: Option<Duration>,
 }
 
 impl Submission {
@@ -42,7 +45,13 @@ impl Submission {
             submitter: String::new(),
             submitted_at_ms: get_unix_time_ms(),
             request_id: Some(rand::random()),
+            deadline: None,
         }
+    }
+
+    pub(crate) fn is_overdue(&self, now_ms: u64) -> bool {
+        let age = Duration::from_millis(now_ms.saturating_sub(self.submitted_at_ms));
+        self.deadline.is_some_and(|deadline| age >= deadline)
     }
 
     /// Whether both stem from one request of a client, whichever logs hold them.
@@ -325,6 +334,9 @@ impl Run {
             Some(Outcome::Result(result)) => RunResult::clone(result),
             Some(Outcome::Failed(error)) => return Err(error.clone()),
             Some(Outcome::Incomplete(reason)) => create_incomplete(reason),
+            Some(Outcome::Cancelled) if end_ms.is_some_and(|it| self.submission.is_overdue(it)) => {
+                create_incomplete("the deadline passed")
+            }
             Some(Outcome::Cancelled) => create_incomplete("the run was cancelled"),
             None => create_incomplete(&format!("the run is {}", self.get_phase())),
         };
@@ -346,6 +358,7 @@ impl Run {
             );
         }
         result.run_id = Some(self.id);
+        result.build_id = Some(self.build_id.clone()).filter(|id| !id.is_empty());
         result.handle = Some(self.get_handle().to_string());
         result.submitter = Some(self.submission.submitter.clone()).filter(|name| !name.is_empty());
         result.queued_ms = self.compute_queued_ms();

@@ -18,6 +18,10 @@ pub const MAX_QUEUE_LENGTH: usize = 4096;
 /// The limit on the total model text of those runs. Every node holds them in memory.
 pub const MAX_QUEUE_MIB: usize = 64;
 
+/// Raise it when a command gets another effect, or the members another rule, while no type changes. Builds with
+/// different values do not share a log.
+pub const LOG_REVISION: u32 = 1;
+
 pub type RunIdSet = rangemap::RangeInclusiveSet<RunId>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,6 +88,8 @@ pub enum Command {
     /// Makes the log reject every later change of its runs.
     Seal,
     RevokeToken(TokenId),
+    /// See [`LogState::is_paused`].
+    SetPaused(bool),
 }
 
 fn get_version_1_queue_length() -> usize {
@@ -153,6 +159,9 @@ pub struct LogState {
     pub is_sealed: bool,
     #[serde(default)]
     pub revoked_tokens: Arc<BTreeSet<TokenId>>,
+    /// Only the runs that have started get workers.
+    #[serde(default)]
+    pub is_paused: bool,
 }
 
 impl LogState {
@@ -162,6 +171,11 @@ impl LogState {
 
     pub fn get_run(&self, id: RunId) -> Option<&Run> {
         Some(&self.queue[self.find_index(id).ok()?])
+    }
+
+    /// Whether the scheduler may give workers to `run`. A sealed log saves no result, so its runs stop.
+    pub(crate) fn is_runnable(&self, run: &Run) -> bool {
+        !self.is_sealed && (!self.is_paused || run.started_at_ms.is_some())
     }
 
     /// Whether run `id` has ended and is not deleted.
@@ -219,6 +233,10 @@ impl LogState {
             }
             Command::RevokeToken(id) => {
                 Arc::make_mut(&mut self.revoked_tokens).insert(id);
+                (self.last_run_id, None)
+            }
+            Command::SetPaused(is_paused) => {
+                self.is_paused = is_paused;
                 (self.last_run_id, None)
             }
             Command::Seal => {

@@ -1,6 +1,6 @@
 //! The first message of each side after the TLS handshake. It keeps clusters apart, and members that
-//! disagree on who the members are. It also keeps nodes of different builds apart, because one build
-//! may have a defect that another has fixed, and their messages need not have the same encoding.
+//! disagree on who the members are. It also keeps the searches of different builds apart, because one build
+//! may have a defect that another has fixed. They share a log only if its messages have the same encoding.
 
 use std::collections::{BTreeSet, HashMap};
 use std::fmt;
@@ -70,6 +70,8 @@ pub(super) struct Hello {
     pub identity: ClusterIdentity,
     /// `None` on a connection of a client, which may be of any build.
     pub build_id: Option<String>,
+    /// Only on a connection of the log.
+    pub log_schema_id: Option<String>,
     /// The sender has revoked the credential of the receiver.
     pub is_receiver_revoked: bool,
 }
@@ -137,7 +139,9 @@ impl Hello {
             Some(Refusal::OwnRevoked)
         } else {
             let build_id = peer.build_id.as_deref().unwrap_or_default();
-            (peer.build_id != self.build_id)
+            let shares_log =
+                self.log_schema_id.is_some() && self.log_schema_id == peer.log_schema_id;
+            (peer.build_id != self.build_id && !shares_log)
                 .then(|| Refusal::Build(format!("build {}", escape(build_id))))
         }
     }
@@ -147,6 +151,7 @@ impl Hello {
 #[derive(Default)]
 pub struct BuildCheck {
     build_id: String,
+    pub(super) log_schema_id: Option<String>,
     /// By address.
     refusals: Mutex<HashMap<String, Refusal>>,
     outdated_file: watch::Sender<Option<Refusal>>,
@@ -160,8 +165,23 @@ impl BuildCheck {
         }
     }
 
-    pub(super) fn record_acceptance(&self, peer: &str) {
-        self.refusals.lock().remove(peer);
+    pub fn with_log_schema(self, id: &str) -> Self {
+        let log_schema_id = Some(id.to_owned());
+        Self {
+            log_schema_id,
+            ..self
+        }
+    }
+
+    /// A peer whose `build_id` is another one is accepted only for the log.
+    pub(super) fn record_acceptance(&self, peer: &str, build_id: Option<&str>) {
+        match build_id.filter(|id| *id != self.build_id) {
+            Some(id) => {
+                _ = self
+                    .record_refusal(peer, Refusal::Build(format!("build {}", id.escape_debug())))
+            }
+            None => _ = self.refusals.lock().remove(peer),
+        }
     }
 
     /// A node logs each new cause. A client only returns it.
@@ -174,7 +194,9 @@ impl BuildCheck {
         match &refusal {
             _ if previous.as_ref() == Some(&refusal) || own.is_empty() => {}
             Refusal::Build(_) => {
-                tracing::warn!("refused {peer}: {refusal}, but this node runs build {own}")
+                tracing::warn!(
+                    "cannot search with {peer}: {refusal}, but this node runs build {own}"
+                )
             }
             _ => tracing::warn!("refused {peer}: {refusal}"),
         }

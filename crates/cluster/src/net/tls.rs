@@ -134,13 +134,15 @@ impl Network {
         let own = Hello {
             identity: self.identity.clone(),
             build_id: (service != Service::Client).then(|| self.builds.get_build_id().to_owned()),
+            log_schema_id: (self.builds.log_schema_id.clone()).filter(|_| service == Service::Log),
             is_receiver_revoked: self.revocations.contains(certificate),
         };
         let received = own.exchange(&mut stream).await?;
         if let Some(refusal) = own.find_refusal(&received, is_connecting) {
             return Err(self.builds.record_refusal(peer, refusal));
         }
-        self.builds.record_acceptance(peer);
+        self.builds
+            .record_acceptance(peer, received.build_id.as_deref());
         Ok((
             self.revocations.guard_stream(stream, certificate),
             received.identity,

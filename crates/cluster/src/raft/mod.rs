@@ -134,6 +134,11 @@ impl LogMember {
         self.replica.watch_leader()
     }
 
+    /// Whether this incarnation has caught up, and hears from a leader.
+    pub fn is_voting(&self) -> bool {
+        self.replica.create_poll_response().is_confirmed && self.watch_leader().borrow().is_some()
+    }
+
     pub fn is_leader(&self) -> bool {
         self.replica.is_leader()
     }

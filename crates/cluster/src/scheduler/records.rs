@@ -26,12 +26,12 @@ impl RecordCache {
         state: &LogState,
         build_id: &str,
     ) -> (Vec<RunRecord>, Vec<RunId>) {
-        // A sealed log saves no result, so its runs stop.
-        let ended =
-            (self.runs).extract_if(.., |&id, _| state.is_sealed || state.get_run(id).is_none());
+        let ended = (self.runs).extract_if(.., |&id, _| {
+            !state.get_run(id).is_some_and(|it| state.is_runnable(it))
+        });
         let ended = ended.map(|(id, _)| id).collect();
         let mut records = Vec::new();
-        for run in state.queue.iter().filter(|_| !state.is_sealed) {
+        for run in state.queue.iter().filter(|run| state.is_runnable(run)) {
             let submission = &run.submission;
             let spec = match self.runs.get(&run.id) {
                 Some((previous, _)) if Arc::ptr_eq(previous, run) => continue,

@@ -9,6 +9,7 @@ mod legacy;
 mod log_copy;
 mod replay;
 mod restore;
+mod reuse;
 mod row;
 mod runs;
 mod tables;

@@ -11,6 +11,7 @@ use redb::{Durability, ReadableMultimapTable, ReadableTable};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use super::reuse::format_request_key;
 use super::row::{get_checksum, get_decoded_length};
 use super::tables::{KEYS, RUNS, SUMMARIES};
 use super::{DELETED_RECORD, Store, decode_row, encode_row};
@@ -44,6 +45,10 @@ impl Store {
                 run_rows.insert(run.id, &*encode_row(run)?)?;
                 summaries.insert(run.id, &*encode_row(&run.create_summary())?)?;
                 keys.insert(run.submission.key.as_str(), run.id)?;
+                keys.insert(
+                    &*format_request_key(&run.submission.spec.compute_request_hash()),
+                    run.id,
+                )?;
             }
             Ok(())
         })

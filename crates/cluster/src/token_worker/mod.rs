@@ -110,7 +110,10 @@ impl TokenWorker {
 pub struct StartFailure;
 
 /// Returns `Ok` once the worker has left after SIGTERM or SIGINT. A second signal ends the hand-over.
-pub fn run_token_worker(options: TokenWorkerOptions) -> Result<()> {
+pub fn run_token_worker(
+    options: TokenWorkerOptions,
+    publish_probe: impl FnOnce(crate::node::ReadinessProbe),
+) -> Result<()> {
     let memory_pool = MemoryPool::new(options.memory_limit);
     let runtime = create_runtime(options.thread_count, memory_pool.clone())?;
     let result = runtime.block_on(async {
@@ -123,6 +126,10 @@ pub fn run_token_worker(options: TokenWorkerOptions) -> Result<()> {
             }
         };
         let mut worker = TokenWorker::start(options, memory_pool).context(StartFailure)?;
+        let log_status = worker.worker.watch_log_status();
+        publish_probe(Box::new(move || {
+            log_status.borrow().as_ref().is_some_and(|it| it.has_quorum)
+        }));
         tokio::select! {
             () = wait_for_signal() => {}
             error = worker.follow_leaders() => return Err(error),

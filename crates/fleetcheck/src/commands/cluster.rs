@@ -13,6 +13,7 @@ use signal_hook::iterator::Signals;
 use super::backup::{BackupArguments, RestoreArguments, run_backup, run_restore};
 use super::cluster_arguments::{ClientArguments, ClusterFileArgument};
 use super::cluster_shape::{ShapeArguments, create_cluster, load_or_create_cluster};
+use super::pause::{PauseArguments, pause_queue, resume_queue};
 use super::token::{RevokeTokenArguments, TokenArguments, issue_token, revoke_token};
 use crate::arguments::{NodeResourceArguments, get_default_data_directory, load_config};
 use crate::console::{print_stderr, print_stdout, print_value};
@@ -33,6 +34,10 @@ pub enum ClusterCommand {
     Up(UpArguments),
     /// Show the leader, the queue and every node
     Status(StatusArguments),
+    /// Start no further run, and wait for those that have started
+    Pause(PauseArguments),
+    /// Start runs again
+    Resume(ClientArguments),
     /// Write all runs of a running cluster to a file
     Backup(BackupArguments),
     /// Add the runs of backups or old logs to a running cluster
@@ -114,6 +119,8 @@ pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
                 );
             }
         }
+        ClusterCommand::Pause(arguments) => pause_queue(arguments)?,
+        ClusterCommand::Resume(arguments) => resume_queue(arguments)?,
         ClusterCommand::Up(arguments) => run_all_nodes(arguments)?,
         ClusterCommand::Token(arguments) => issue_token(arguments)?,
         ClusterCommand::RevokeToken(arguments) => revoke_token(arguments)?,

@@ -11,6 +11,7 @@ mod export;
 mod init;
 mod mutate;
 mod node;
+mod pause;
 mod replay;
 mod report;
 mod runs;
@@ -39,7 +40,7 @@ use crate::tlc::{ToolArguments, run_java, run_tlc};
 #[command(
     name = "fleetcheck",
     version,
-    long_version = concat!(env!("CARGO_PKG_VERSION"), "\nbuild ", env!("FLEETCHECK_BUILD_ID")),
+    long_version = concat!(env!("CARGO_PKG_VERSION"), "\nbuild ", env!("FLEETCHECK_BUILD_ID"), "\nlog schema ", env!("FLEETCHECK_LOG_SCHEMA_ID")),
     after_help = "\
 Examples:
   fleetcheck init

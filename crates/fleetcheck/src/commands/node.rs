@@ -36,6 +36,9 @@ pub struct NodeArguments {
     pub resources: NodeResourceArguments,
     #[command(flatten)]
     dashboard: DashboardArguments,
+    /// Serve /healthz and /readyz here, without a token
+    #[arg(long, value_name = "IP:PORT")]
+    pub health: Option<std::net::SocketAddr>,
     /// Standard input is the listening socket, and the node ends with this parent process
     #[arg(long, hide = true)]
     launcher_pid: Option<u32>,
@@ -53,7 +56,10 @@ pub fn run_node(role: Role, arguments: &NodeArguments) -> Result<ExitStatus> {
         principal,
         Some(options.memory_limit),
     )?;
-    let node = ClusterNode::start(options).map_err(|error| match error.is::<LogFailure>() {
+    let probe = crate::health::start_health_server(arguments.health)?;
+    let publish_probe = |node: &ClusterNode| _ = probe.set(node.create_readiness_probe());
+    let result = ClusterNode::start(options).inspect(publish_probe);
+    let node = result.map_err(|error| match error.is::<LogFailure>() {
         true => error.context(create_error().to_string()),
         false => error.context(create_error()),
     })?;
@@ -79,6 +85,7 @@ fn create_options(
         config,
         node_id,
         build_id: crate::build_id::BUILD_ID,
+        log_schema_id: crate::build_id::LOG_SCHEMA_ID,
         listener,
         thread_count: (resources.thread_count)
             .unwrap_or_else(fleetcheck_job::get_default_thread_count),

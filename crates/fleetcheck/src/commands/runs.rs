@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::cluster_arguments::{ClientArguments, TimeoutArgument};
 use crate::arguments::{LogArguments, RunArguments};
-use crate::console::print_value;
+use crate::console::{print_stderr, print_value};
 use crate::exit::{CommandError, ExitStatus};
 use crate::output::status::{format_live_run, format_run_table};
 use crate::output::text::{ScheduleSource, format_result};
@@ -29,6 +29,12 @@ pub struct SubmitArguments {
     /// Submissions with the same key create one run, so a script can retry [default: random]
     #[arg(long)]
     key: Option<String>,
+    /// End the run as incomplete this long after its submission, such as 8h
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    deadline: Option<std::time::Duration>,
+    /// Print the handle of a run of the same sources, options and build, if one has a verdict or has not ended
+    #[arg(long, conflicts_with = "key")]
+    reuse: bool,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -107,10 +113,19 @@ pub fn run_submit(arguments: &SubmitArguments) -> Result<ExitStatus> {
         submission.key.clone_from(key);
     }
     let mut client = arguments.client.create_client()?;
-    let handle = client
-        .submit_run(&submission)
+    submission.deadline = arguments.deadline;
+    let reused = arguments
+        .reuse
+        .then(|| client.find_reusable_run(&submission.spec))
+        .transpose()?
+        .flatten();
+    let handle = (reused.map_or_else(|| client.submit_run(&submission), Ok))
         .with_context(|| format!("cannot submit the run with --key {}", submission.key))?;
-    let receipt = json!({"handle": handle.to_string(), "run_id": handle.id, "key": submission.key});
+    if reused.is_some() {
+        print_stderr(&format!("Reused run {handle}"));
+    }
+    let key = reused.is_none().then_some(&submission.key);
+    let receipt = json!({"handle": handle.to_string(), "run_id": handle.id, "key": key, "reused": reused.is_some()});
     print_value(receipt, arguments.json, |_| handle.to_string())?;
     Ok(ExitStatus::Success)
 }

@@ -44,7 +44,8 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<ExitStatus> {
         return run_node(Role::Worker, &arguments.node);
     };
     let options = create_options(path, arguments).context(StartFailure);
-    match options.and_then(run_token_worker) {
+    let probe = crate::health::start_health_server(arguments.node.health)?;
+    match options.and_then(|options| run_token_worker(options, |it| _ = probe.set(it))) {
         Err(error) if error.is::<StartFailure>() || error.is::<WorkerRefused>() => {
             Err(mark_invalid(error))
         }

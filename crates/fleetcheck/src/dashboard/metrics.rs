@@ -1,9 +1,11 @@
 //! The status of a cluster in the OpenMetrics text format.
 
 use std::sync::atomic::AtomicU64;
+use std::time::UNIX_EPOCH;
 
 use fleetcheck_cluster::RunId;
 use fleetcheck_cluster::api::ClusterStatus;
+use fleetcheck_cluster::log::{RunPhase, RunSummary};
 use fleetcheck_protocol::status::{LevelTiming, RunStatus, WorkerState, WorkerStatus};
 use itertools::Itertools;
 use prometheus_client::metrics::family::Family;
@@ -23,6 +25,8 @@ const CLUSTER_METRICS: &[Metric<ClusterStatus>] = &[
     ("nodes", "Members of the log", |status| status.members.len() as f64),
     ("nodes_up", "Members that answer the leader", |status| status.members.iter().filter(|member| member.is_up).count() as f64),
     ("token_workers", "Token workers that are connected to the leader", |status| status.live.iterate_token_workers().count() as f64),
+    ("usable_workers", "Workers that the queued and running runs could use", |status| status.live.usable_worker_count as f64),
+    ("paused", "1 while no further run starts", |status| status.is_paused.into()),
     ("unfinished_runs", "Runs that are queued or running", |status| status.queue.len() as f64),
 ];
 
@@ -69,10 +73,33 @@ const LEVEL_METRICS: &[Metric<(RunId, LevelTiming)>] = &[
     ("level_batch_bytes", "Bytes that the workers produced for each other", |(_, level)| level.batch_bytes as f64),
 ];
 
-pub fn format_metrics(status: &ClusterStatus) -> String {
+#[rustfmt::skip]
+const OUTCOME_METRICS: &[Metric<(RunPhase, usize)>] = &[
+    ("recent_runs", "Runs that have ended within 24 hours", |(_, count)| *count as f64),
+];
+const RECENT_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// `recent_runs` are the latest submissions.
+pub fn format_metrics(status: &ClusterStatus, recent_runs: &[RunSummary]) -> String {
     let mut registry = Registry::with_prefix("fleetcheck");
     let live = &status.live;
     register_gauges(&mut registry, CLUSTER_METRICS, [status], |_| vec![]);
+    let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let ended = recent_runs
+        .iter()
+        .filter(|run| run.ended_at_ms.is_some_and(|it| it + RECENT_MS > now_ms));
+    let counts = {
+        use RunPhase::*;
+        [Verified, Violation, Witness, Incomplete, Failed, Cancelled].map(|phase| {
+            (
+                phase,
+                ended.clone().filter(|run| run.phase == phase).count(),
+            )
+        })
+    };
+    register_gauges(&mut registry, OUTCOME_METRICS, &counts, |(phase, _)| {
+        vec![("outcome", phase.to_string())]
+    });
     let runs = live.runs.iter().chain(&live.run).unique_by(|run| run.run);
     register_gauges(&mut registry, RUN_METRICS, runs.clone(), |run| {
         vec![("run", run.run.to_string())]

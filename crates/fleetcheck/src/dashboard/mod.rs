@@ -197,10 +197,16 @@ fn create_report_response(
 
 async fn serve_metrics(State(monitor): State<SharedMonitor>) -> Response {
     const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    match use_monitor(monitor, Monitor::fetch_status).await {
-        Ok(status) => (
+    let fetch = |monitor: &mut Monitor| {
+        Ok::<_, ClientError>((
+            monitor.fetch_status()?,
+            monitor.client.list_runs(monitor::EXAMINED_RUN_COUNT)?,
+        ))
+    };
+    match use_monitor(monitor, fetch).await {
+        Ok((status, runs)) => (
             [(header::CONTENT_TYPE, CONTENT_TYPE)],
-            metrics::format_metrics(&status),
+            metrics::format_metrics(&status, &runs),
         )
             .into_response(),
         Err(error) => (StatusCode::SERVICE_UNAVAILABLE, error.to_string()).into_response(),

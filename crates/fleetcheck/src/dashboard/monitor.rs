@@ -20,7 +20,7 @@ use crate::progress::ProgressHistory;
 /// The most queued runs that are listed, and the most that have ended.
 const LISTED_RUN_COUNT: usize = 30;
 /// The latest submissions among which the runs that ended last are selected.
-const EXAMINED_RUN_COUNT: usize = 2000;
+pub const EXAMINED_RUN_COUNT: usize = 2000;
 
 /// Why no leader answers.
 pub struct Outage {

@@ -47,6 +47,7 @@ pub fn list_facts(result: &RunResult) -> Vec<Fact> {
         facts.extend(list_coverage_facts(result));
     }
     let run = match result.get_reference() {
+        Some(handle) if result.saved && result.reused => format!("reused from run {handle}"),
         Some(handle) if result.saved => format!("saved as run {handle}"),
         Some(handle) => format!("no verdict, listed as run {handle}"),
         None => "not saved".to_owned(),
@@ -55,6 +56,7 @@ pub fn list_facts(result: &RunResult) -> Vec<Fact> {
     let time = (seconds > 0.0).then(|| format!(", {seconds:.2} s"));
     let summary = format!("{run}{}, fleetcheck {version}", time.unwrap_or_default());
     facts.push(("result", vec![summary]));
+    facts.push(("build", Vec::from_iter(result.build_id.clone())));
     facts
 }
 
@@ -66,6 +68,10 @@ pub fn list_caveats(result: &RunResult) -> Vec<String> {
     let unchecked = list_unchecked_properties(result).filter(|_| !result.is_partial());
     let dead_rules = (quote_names(&result.rules_never_fired).into_iter()).filter(|_| has_finished);
     let facts = [
+        (
+            "reused from run",
+            Vec::from_iter(result.handle.clone().filter(|_| result.reused)),
+        ),
         ("doubt", list_doubts(result)),
         ("warning", result.warnings.clone()),
         ("not checked", unchecked.collect()),

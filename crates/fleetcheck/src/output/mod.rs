@@ -6,6 +6,7 @@ pub mod html;
 mod itf;
 pub mod report;
 mod schedule_viewer;
+pub mod sources;
 pub mod status;
 pub mod text;
 pub mod trace;

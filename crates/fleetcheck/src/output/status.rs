@@ -112,10 +112,20 @@ pub fn format_cluster_status(status: &ClusterStatus) -> String {
         members.iter().filter(|member| member.is_up).count(),
         members.len(),
     )];
+    sections.extend(
+        status
+            .is_paused
+            .then(|| "the queue is paused; run `fleetcheck cluster resume`".to_owned()),
+    );
     sections.extend(members.iter().filter_map(|member| {
         Some(format!(
-            "node {} is refused: it runs {}, but the leader runs build {}",
+            "node {} {}: it runs {}, but the leader runs build {}",
             member.node_id,
+            if member.is_up {
+                "only holds the log"
+            } else {
+                "is refused"
+            },
             member.other_build.as_ref()?,
             status.build_id
         ))

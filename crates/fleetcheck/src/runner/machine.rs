@@ -14,6 +14,7 @@ use super::directory::{Attempt, RunDirectory, measure_directory};
 use super::local::search_locally;
 use super::local_cluster::search_on_local_cluster;
 use super::stop::StopCondition;
+use crate::build_id::BUILD_ID;
 use crate::console::print_stderr;
 use crate::exit::CommandError;
 
@@ -134,7 +135,7 @@ fn print_resumption(directory: &RunDirectory, is_exhausted: bool) {
 /// so is a warning.
 fn record_incomplete(log: &LocalLog, submission: Submission, result: RunResult) -> RunResult {
     let outcome = Outcome::Result(Arc::new(result.clone()));
-    let run = (log.save_run(submission, outcome))
+    let run = (log.save_run(submission, outcome, BUILD_ID))
         .inspect_err(|error| print_stderr(&format!("warning: cannot list the run: {error:#}")));
     RunResult {
         run_id: run.as_ref().ok().map(|run| run.id),
@@ -152,6 +153,7 @@ fn save_result(log: &LocalLog, submission: Submission, result: RunResult) -> Res
         .save_run(
             submission,
             Outcome::Result(Arc::new(remove_long_trace(result))),
+            BUILD_ID,
         )
         .context(CommandError::Incomplete(
             "the search finished, but its result cannot be saved".to_owned(),

@@ -10,7 +10,7 @@ mod saved;
 mod stop;
 
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use fleetcheck_cluster::client::{Client, DEFAULT_TIMEOUT};
@@ -25,14 +25,18 @@ pub use self::remote::{RunFollower, connect_client};
 pub use self::saved::{RunReference, load_run};
 pub use self::stop::{StopCondition, StopReason};
 use crate::arguments::{LogArguments, ResourceArguments, TargetArguments};
+use crate::build_id::BUILD_ID;
 use crate::exit::{CommandError, mark_invalid};
 
 /// The most runs that a command has on a cluster at once. Each needs a connection.
 pub const MAX_SUBMITTED_COUNT: usize = 128;
+/// A client that is alive ends its run so much earlier than the leader does, and can then say how far it got.
+const DEADLINE_MARGIN: Duration = Duration::from_secs(2);
 
 pub struct Runner {
     target: Target,
     resources: ResourceArguments,
+    reuses_runs: bool,
 }
 
 enum Target {
@@ -66,6 +70,7 @@ impl Runner {
         Ok(Self {
             target,
             resources: resources.clone(),
+            reuses_runs: arguments.reuse,
         })
     }
 
@@ -76,7 +81,13 @@ impl Runner {
         {
             return Ok(RunResult::create_incomplete(spec, &[], reason.to_string()));
         }
-        let submission = self.resources.create_submission(spec.clone());
+        if let Some(result) = self.reuse_run(spec, stop)? {
+            return Ok(RunResult {
+                reused: true,
+                ..result
+            });
+        }
+        let mut submission = self.resources.create_submission(spec.clone());
         match &mut self.target {
             Target::Machine {
                 data_directory,
@@ -84,12 +95,28 @@ impl Runner {
             } => execute_on_machine(submission, data_directory, *worker_count, stop),
             Target::Cluster { client, file } => {
                 let start_time = Instant::now();
+                submission.deadline = (stop.get_remaining_time()).map(|it| it + DEADLINE_MARGIN);
                 let mut result =
                     RunFollower::Remote(client, file).execute_run(&submission, stop)?;
                 if !result.saved {
                     result.elapsed_seconds = start_time.elapsed().as_secs_f64();
                 }
                 Ok(result)
+            }
+        }
+    }
+
+    /// Another client may be waiting for a reused run, so `stop` does not end it.
+    fn reuse_run(&mut self, spec: &RunSpec, stop: &StopCondition) -> Result<Option<RunResult>> {
+        match &mut self.target {
+            _ if !self.reuses_runs => Ok(None),
+            Target::Machine { data_directory, .. } => {
+                let log = LocalLog::new(data_directory).with_cancellation_token(stop.get_token());
+                let run = log.find_reusable_run(&spec.compute_request_hash(), BUILD_ID)?;
+                Ok(run.map(|run| run.get_result()).transpose()?)
+            }
+            Target::Cluster { client, file } => {
+                RunFollower::Remote(client, file).reuse_run(spec, stop)
             }
         }
     }

@@ -8,7 +8,7 @@ use fleetcheck_cluster::api::RunStatus;
 use fleetcheck_cluster::client::{Client, ClientError, DEFAULT_TIMEOUT};
 use fleetcheck_cluster::launcher::LocalCluster;
 use fleetcheck_cluster::log::{RunHandle, Submission};
-use fleetcheck_job::RunResult;
+use fleetcheck_job::{RunResult, RunSpec};
 use fleetcheck_protocol::status::EventKind;
 
 use super::stop::{StopCondition, StopReason};
@@ -93,6 +93,20 @@ impl RunFollower<'_> {
             Some(run) => Ok(add_stop_reason(run.get_result()?, reason)),
             None => Ok(create_incomplete(reason.unwrap_or_default())),
         }
+    }
+
+    /// Returns the result of another run of `spec`. One that ends without a verdict, as by its own deadline, does not count.
+    pub(super) fn reuse_run(
+        &mut self,
+        spec: &RunSpec,
+        stop: &StopCondition,
+    ) -> Result<Option<RunResult>> {
+        let request = |client: &mut Client| client.find_reusable_run(spec);
+        let Ok(Some(handle)) = self.retry_request(stop, Some(DEFAULT_TIMEOUT), request)? else {
+            return Ok(None);
+        };
+        let result = self.wait_for_result(handle, stop)?;
+        Ok((result.is_reusable(spec) || stop.get_reason().is_some()).then_some(result))
     }
 
     /// Waits for the result of a submitted run. The run continues if `stop` applies first.

@@ -80,6 +80,10 @@ impl StopCondition {
         }
     }
 
+    pub fn get_remaining_time(&self) -> Option<Duration> {
+        Some(self.deadline?.saturating_duration_since(Instant::now()))
+    }
+
     /// Whether the caller continues a run that ends as incomplete now.
     pub fn will_resume(&self) -> bool {
         self.slice_end.is_some()

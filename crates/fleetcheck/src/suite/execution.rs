@@ -61,7 +61,7 @@ impl Execution<'_> {
             let case = &self.cases[index];
             let report = match slice_report {
                 Some(slice_report) => continue_case(runner, case, slice_report, self.stop),
-                None => execute_case(runner, case, &case.create_spec(), self.stop),
+                None => execute_case(runner, case, &case.create_spec(), self.stop, Duration::ZERO),
             };
             handle_report(index, report)?;
         }
@@ -81,7 +81,7 @@ impl Execution<'_> {
             if thread_count.is_some() {
                 (spec.options.thread_count, stop) = (thread_count, stop.add_time_slice(TIME_SLICE));
             }
-            execute_case(runner, case, &spec, &stop)
+            execute_case(runner, case, &spec, &stop, Duration::ZERO)
         };
         let runners =
             (0..concurrent_count).map(|_| Runner::new(self.target, self.resources, self.stop));
@@ -104,7 +104,7 @@ fn continue_case(
     let mut spec = case.create_spec();
     spec.adjustments.early_violation =
         (slice_report.result.clone()).and_then(EarlyViolation::from_result);
-    let mut report = execute_case(runner, case, &spec, stop);
+    let mut report = execute_case(runner, case, &spec, stop, slice_report.duration);
     report.duration += slice_report.duration;
     let measure_progress = |result: &RunResult| {
         let walk_count = result.simulation.as_ref().map(|it| it.walks);
@@ -130,8 +130,12 @@ fn execute_case(
     case: &Case,
     spec: &RunSpec,
     stop: &StopCondition,
+    earlier_duration: Duration,
 ) -> CaseReport {
     let start_time = Instant::now();
+    let stop = &case.deadline.map_or(stop.clone(), |it| {
+        stop.add_timeout(it.saturating_sub(earlier_duration))
+    });
     let outcome = retry_submission(spec, stop, || runner.execute_run(spec, stop));
     let (status, message) = match &outcome {
         Ok(result) => case.expectation.compare_result(result),

@@ -66,6 +66,7 @@ struct Entry {
     states: Option<u64>,
     depth: Option<u32>,
     estimated_states: Option<u64>,
+    deadline: Option<String>,
     properties: Option<BTreeSet<String>>,
     dead_actions: Option<BTreeSet<String>>,
 }
@@ -298,6 +299,12 @@ impl Entry {
             entry_name: self.name.clone(),
             estimated_states: self.states.or(self.estimated_states).unwrap_or(0),
             entry_spec,
+            deadline: (self
+                .deadline
+                .as_deref()
+                .map(humantime::parse_duration)
+                .transpose())
+            .context("invalid deadline")?,
             expectation: Expectation {
                 verdict: self.verdict,
                 may_miss_covers: self.small_bounds_may_miss_covers && !point.is_largest,

@@ -32,6 +32,7 @@ pub struct Case {
     /// Those of the entry and of `point`.
     pub constants: std::collections::BTreeMap<String, String>,
     pub environment: fleetcheck_job::Environment,
+    pub deadline: Option<Duration>,
     pub expectation: Expectation,
 }
 

@@ -1,4 +1,4 @@
-//! Nodes of different builds do not form one cluster.
+//! Nodes of different builds never search together, and share a log only if they have one log schema.
 
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
@@ -11,10 +11,15 @@ pub const OTHER_BUILD_ID: &str = "0123456789abcdef";
 
 /// Copies the binary to `other-build`, with another build id.
 pub fn create_other_build(sandbox: &Sandbox) {
+    replace_ids(sandbox, &[env!("FLEETCHECK_BUILD_ID")]);
+}
+
+fn replace_ids(sandbox: &Sandbox, ids: &[&str]) {
     let mut bytes = std::fs::read(env!("CARGO_BIN_EXE_fleetcheck")).unwrap();
-    let own_id = env!("FLEETCHECK_BUILD_ID");
-    for offset in Vec::from_iter(memchr::memmem::find_iter(&bytes, own_id)) {
-        bytes[offset..][..own_id.len()].copy_from_slice(OTHER_BUILD_ID.as_bytes());
+    for id in ids {
+        for offset in Vec::from_iter(memchr::memmem::find_iter(&bytes, id)) {
+            bytes[offset..][..id.len()].copy_from_slice(OTHER_BUILD_ID.as_bytes());
+        }
     }
     sandbox.write_file("other-build", bytes);
     let permissions = PermissionsExt::from_mode(0o700);
@@ -22,9 +27,22 @@ pub fn create_other_build(sandbox: &Sandbox) {
 }
 
 #[test]
-fn a_node_of_another_build_is_refused_and_both_sides_name_the_mismatch() {
+fn a_node_of_another_log_schema_is_refused_and_both_sides_name_the_mismatch() {
+    let ids = [
+        env!("FLEETCHECK_BUILD_ID"),
+        env!("FLEETCHECK_LOG_SCHEMA_ID"),
+    ];
+    assert_other_build_is_idle(&ids, false);
+}
+
+#[test]
+fn a_node_of_another_build_holds_the_log_but_does_not_search() {
+    assert_other_build_is_idle(&[env!("FLEETCHECK_BUILD_ID")], true);
+}
+
+fn assert_other_build_is_idle(replaced_ids: &[&str], holds_log: bool) {
     let sandbox = Sandbox::new(COUNTER);
-    create_other_build(&sandbox);
+    replace_ids(&sandbox, replaced_ids);
     let mut cluster = TestCluster::start(&sandbox, 2);
     cluster.kill_node(4);
     let mut command = Command::new(sandbox.get_path("other-build"));
@@ -38,6 +56,7 @@ fn a_node_of_another_build_is_refused_and_both_sides_name_the_mismatch() {
     let warning = format!("it runs build {own_id}, but this node runs build {OTHER_BUILD_ID}");
     wait_until(|| sandbox.read_file("other.log").contains(&warning));
     wait_until(|| cluster.get_status().members[4].other_build.is_some());
+    wait_until(|| cluster.get_status().members[4].is_current() == holds_log);
     let status = sandbox.run_command(&format!("cluster status {CLUSTER}"), 0);
     assert_contains(&status.stdout, &format!("runs build {OTHER_BUILD_ID}"));
     let result = cluster.run_command("check model.m --full-width", 0);

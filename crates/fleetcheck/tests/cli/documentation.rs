@@ -15,6 +15,7 @@ fn get_repository_root() -> PathBuf {
 fn list_documents() -> Vec<PathBuf> {
     let patterns = [
         "*.md",
+        "deploy/*.md",
         "docs/*.md",
         "examples/outbox-service/*.md",
         "journal/**/*.md",

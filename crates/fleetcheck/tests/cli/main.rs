@@ -34,6 +34,7 @@ mod migration_faults;
 mod model_library;
 mod mutation;
 mod nested_values;
+mod nightly;
 mod node_changes;
 mod outbox;
 mod output_files;

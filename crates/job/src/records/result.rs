@@ -118,6 +118,12 @@ pub struct RunResult {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub printed: Option<PrintedText>,
     pub checker_version: String,
+    /// The build that has computed it. The reader of the log sets it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub build_id: Option<String>,
+    /// The command has not started this run, but found it with `--reuse`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reused: bool,
     /// Wall time from submission to result. The caller of `Job::finish` sets it.
     pub elapsed_seconds: f64,
 }
@@ -229,6 +235,19 @@ impl RunResult {
         self.verdict != Verdict::Incomplete || self.is_in_doubt || self.simulation.is_some()
     }
 
+    /// Whether every run of `spec` that is not stopped has this result.
+    pub fn is_reusable(&self, spec: &RunSpec) -> bool {
+        let walk_count = spec
+            .options
+            .simulation
+            .as_ref()
+            .and_then(|it| it.walk_count);
+        let has_all_walks = |summary: &crate::SimulationSummary| {
+            walk_count.is_some_and(|count| self.violation.is_some() || count == summary.walks)
+        };
+        self.is_conclusive() && self.simulation.as_ref().is_none_or(has_all_walks)
+    }
+
     /// Whether the search ended before it had expanded every state within the bounds.
     pub fn is_partial(&self) -> bool {
         !self.is_conclusive()
@@ -312,6 +331,8 @@ impl RunResult {
             warnings: Vec::new(),
             printed: None,
             checker_version: CHECKER_VERSION.to_owned(),
+            build_id: None,
+            reused: false,
             elapsed_seconds: 0.0,
         };
         result.apply_orbit_facts(&spec.adjustments);

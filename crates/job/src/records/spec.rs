@@ -209,6 +209,23 @@ impl RunSpec {
         *self == other
     }
 
+    /// Returns a hash of everything but the adjustments, the paths and the resource limits, in hexadecimal.
+    pub fn compute_request_hash(&self) -> String {
+        let mut spec = self.replace_adjustments(Adjustments::default());
+        let names = (spec.config.iter_mut().chain(&mut spec.modules)).map(|file| &mut file.name);
+        names.chain([&mut spec.file_name]).for_each(String::clear);
+        spec.libraries.clear();
+        let options = &mut spec.options;
+        (
+            options.thread_count,
+            options.memory_limit,
+            options.disk_limit,
+        ) = (None, None, None);
+        hex::encode(Sha256::digest(
+            serde_json::to_vec(&spec).expect("every map key is a string"),
+        ))
+    }
+
     /// Lists the texts of the model file, the configuration and the modules.
     pub fn list_texts(&self) -> impl Iterator<Item = &str> {
         let others = self.config.iter().chain(&self.modules);

@@ -10,7 +10,7 @@ use crate::status::LevelTiming;
 
 /// A run that keeps its members busy for this long asks for more.
 const GROWTH_INTERVAL: Duration = Duration::from_millis(250);
-const FIRST_GROWTH_FACTOR: usize = 16;
+pub const FIRST_GROWTH_FACTOR: usize = 16;
 /// Each growth costs an epoch, so a run that keeps several members busy takes a larger step, and so
 /// does one with this many entries queued.
 const GROWTH_FACTOR: usize = 64;

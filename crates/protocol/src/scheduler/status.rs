@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::claim::Class;
+use super::claim::{Class, FIRST_GROWTH_FACTOR};
 use super::context::SchedulerContext;
 use super::queue::list_queue;
 use super::run::{ActiveRun, Runs};
@@ -93,7 +93,11 @@ pub fn create_status(
             ..event.clone()
         });
     let widest = shown.iter().rev().max_by_key(|run| run.status.member_count);
+    let count_usable_workers = |run: &ActiveRun| {
+        (run.claim.get_request_count()).min((2 * run.status.member_count).max(FIRST_GROWTH_FACTOR))
+    };
     LiveStatus {
+        usable_worker_count: runs.values().map(count_usable_workers).sum(),
         run: widest.map(|run| describe_run(run, now)),
         runs: shown.iter().map(|run| describe_run(run, now)).collect(),
         queue: list_waiting_runs(runs, context),

@@ -42,6 +42,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Factored trees](design/factored-trees.md) | Each assignment has a subtree of its own, and a witness is tested only on the trees that lack it |
 | [Declared symmetries](design/declared-symmetries.md) | A TLA+ `SYMMETRY` is proved or watched, and sets count its orbits on any layout |
 | [Frozen variables](design/frozen-variables.md) | A `VIEW` that hides only unread variables is replaced by keeping them constant |
+| [Fair rules](design/fair-rules.md) | On sets, a fair action gets rules of its own, and an action constraint divides each rule |
 | [Two layouts](design/two-layouts.md) | An open layout for the flat search, and a closed one for sets |
 
 ## Reductions

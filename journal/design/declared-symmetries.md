@@ -44,4 +44,4 @@ only if no tie exists, which the flat search knows only at its end. It keeps its
 | Test | Reaches |
 |---|---|
 | `orbits::every_orbit_has_the_weight_of_the_group` compares the weights of all states with the interpreter's permutation of values | 46 of 48 random specifications. A planted omission of two elements fails it |
-| `random_spaces::a_symmetry_gives_one_result_in_both_spaces` compares verdicts, counts, digests, coverage and schedules | Of 60: 14 proved, 3 watched, 7 violations, 1 skipped error, and 13 with a named asymmetry |
+| `random_spaces::a_symmetry_gives_one_result_in_both_spaces` compares verdicts, counts, digests, coverage and schedules | Of 60: 14 proved, 3 watched, 7 violations, 1 skipped error, and 13 with a named asymmetry. Counting every `CHOOSE` as proved fails it |

@@ -30,3 +30,4 @@ Liveness under a view is still refused: a subscript that has a hidden variable m
 
 `random_spaces::a_dropped_view_gives_the_result_of_a_search_of_views` compares both spaces with a search that keeps the view. Of 60 specifications, 16 are verified or repeated on sets, 11 have equal
 counterexamples, and 6 name a hidden read. Every state of these small searches is also compared with the interpreter on the original specification.
+Two planted bugs failed the test: an omitted evaluation of a value that may fail, and hidden operands that never count as reads.

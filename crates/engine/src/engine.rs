@@ -95,9 +95,12 @@ impl Engine {
         self.progress.lock().is_handed_over && !self.is_stealing.load(Relaxed)
     }
 
-    /// Returns the number of states in the closed levels.
-    pub fn count_closed_states(&self) -> u128 {
-        self.progress.lock().state_count
+    /// Returns the number of states in the closed levels of a flat search, and 0 on sets.
+    pub fn count_flat_states(&self) -> u128 {
+        let progress = self.progress.lock();
+        let is_on_sets =
+            (progress.execution.as_ref()).is_some_and(|it| it.space == crate::Space::Sets);
+        if is_on_sets { 0 } else { progress.state_count }
     }
 
     /// Returns the coverage of the closed levels, if it is known. Waits for a running round.

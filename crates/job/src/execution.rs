@@ -241,7 +241,7 @@ impl Participant for Execution {
         }
         if let Method::Search(engine, walks) = &self.method {
             walks.set_idle(engine.is_idle());
-            walks.record_progress(engine.count_closed_states(), &walk_report.passed_segments);
+            walks.record_progress(engine.count_flat_states(), &walk_report.passed_segments);
         }
         Ok(advance)
     }

@@ -151,6 +151,8 @@ impl<'a> Analysis<'a> {
             step_predicate_count: 0,
             key_word_count: None,
             orbit_counting: None,
+            added_rule_count: 0,
+            repeated_rule_count: 0,
             word_count: program.layout.get_word_count(),
             fields: program.layout.get_fields().to_vec(),
             constant_words: Vec::new(),

@@ -26,6 +26,10 @@ pub struct Description {
     pub start_states: Vec<Instance>,
     /// Rule instances, in source order. The last ruleset parameter varies fastest.
     pub rules: Vec<Rule>,
+    /// So many last rules exist only for a search on sets. If one fails, the source need not.
+    pub added_rule_count: usize,
+    /// So many last rules repeat steps of the others for a fairness constraint. Their firings are no transitions.
+    pub repeated_rule_count: usize,
     /// Invariant instances, in source order.
     pub invariants: Vec<Property>,
     /// Liveness instances, in source order.

@@ -95,6 +95,8 @@ pub struct DecisionTrees {
     /// Every reachable state satisfies them. A successor that does not is pruned, and its step
     /// fails unless it satisfies the invariants.
     pub constraints: Vec<SharedTree>,
+    /// Their steps are pruned in the same way, also within the constraints.
+    pub excluded_rules: Range<usize>,
     /// By field, in ascending order. They include the codes of every state that was learned.
     pub reached_codes: Vec<Vec<u32>>,
 }

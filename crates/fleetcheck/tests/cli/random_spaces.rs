@@ -193,6 +193,18 @@ fn compare_spaces(sandbox: &Sandbox, seed: u64) -> &'static str {
     let is_proved = !sets["bounds"]["assumptions"]
         .to_string()
         .contains("SYMMETRY");
+    if is_proved && text.contains("SYMMETRY") {
+        let expected = check_main(sandbox, "--space flat --symmetry off");
+        let fields = ["/verdict", "/violation/length", "/state_digest"];
+        // The digest of an orbit includes the images of the initial states.
+        for field in &fields[..fields.len() - usize::from(text.contains("owner = First"))] {
+            assert_eq!(
+                sets.pointer(field),
+                expected.pointer(field),
+                "{field} of seed {seed}:\n{text}"
+            );
+        }
+    }
     let has_skipped_error = flat["reductions"]["symmetry_off_reason"].is_string();
     let fields: &[_] = match (sets["verdict"] == "verified", is_proved) {
         (true, _) => &[
@@ -294,4 +306,121 @@ fn a_dropped_view_gives_the_result_of_a_search_of_views() {
         compare,
         &[("proved", 10), ("violation", 3), ("hidden read", 3)],
     );
+}
+
+const RELAY: &str = r"INSTANCE FiniteSets
+VARIABLES phase, mail, done
+vars == <<phase, mail, done>>
+Ids == 1..2
+Init == phase = [i \in Ids |-> 0] /\ mail = {} /\ done = {}
+Send(i, S) == phase[i] = 0 /\ S # {} /\ mail' = mail \cup S /\ phase' = [phase EXCEPT ![i] = 1] /\ UNCHANGED done
+Take(m) == m \in mail /\ mail' = mail \ {m} /\ done' = done \cup {m} /\ UNCHANGED phase
+Drop(m) == mail' = mail \ {m} /\ UNCHANGED <<phase, done>>
+Retry(i) == phase[i] > 0 /\ phase' = [phase EXCEPT ![i] = (@ + 1) % 3] /\ UNCHANGED <<mail, done>>
+Next == \/ \E i \in Ids : Retry(i) \/ \E S \in SUBSET Ids : Send(i, S)
+        \/ \E m \in mail : Take(m) \/ Drop(m)
+Few == Cardinality(mail) < 2
+Ordered == 2 \in done' \ done => 1 \in done
+Calm == phase'[1] = 2 => mail = {}
+Partial == mail' = mail \/ 2 \div (2 - Cardinality(mail')) > 0";
+
+/// Disjuncts, instances, conjunctions, other formulas for steps of `Next`, and then two that are no part of it.
+const FAIR_ACTIONS: [&str; 12] = [
+    "Retry(1)",
+    "Retry(2)",
+    "Send(1, {1})",
+    r"\E i \in Ids : Send(i, {2})",
+    "Take(1)",
+    "Take(2)",
+    r"\E m \in mail : Take(m) /\ done' # done",
+    r"phase[1] = 1 /\ Retry(1)",
+    r"(Retry(1) \/ Retry(2)) /\ phase' # <<1, 1>>",
+    r"mail = {1} /\ mail' = {} /\ UNCHANGED <<phase, done>>",
+    r"mail = Ids /\ mail' = {} /\ UNCHANGED <<phase, done>>",
+    r"1 \in mail /\ mail' = mail \ {1}",
+];
+const TEMPORAL_PROPERTIES: [&str; 6] = [
+    r"<>(1 \in done)",
+    r"2 \in mail ~> 2 \in done",
+    "[]<>(phase[1] = 0)",
+    "phase[1] = 1 ~> phase[1] # 1",
+    "<>(done # {})",
+    r"mail # {} ~> mail = {} \/ 1 \in done",
+];
+
+fn compare_fair_spaces(seed: u64) -> &'static str {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let conditions = FAIR_ACTIONS
+        .iter()
+        .enumerate()
+        .filter_map(|(index, action)| {
+            let kind = ["WF", "SF", "SF"].choose(random).unwrap();
+            let subscript = ["vars", "vars", "vars", "<<phase, mail>>"]
+                .choose(random)
+                .unwrap();
+            let is_used = random.random_ratio(if index < 10 { 6 } else { 1 }, 10);
+            is_used.then(|| format!(r" /\ {kind}_{subscript}({action})"))
+        });
+    let conditions = conditions.collect::<String>();
+    let property = TEMPORAL_PROPERTIES.choose(random).unwrap();
+    let body = format!("{RELAY}\nSpec == Init /\\ [][Next]_vars{conditions}\nLive == {property}");
+    let constraints = [
+        "",
+        "",
+        "",
+        "ACTION_CONSTRAINT Ordered",
+        "ACTION_CONSTRAINTS Ordered Calm CONSTRAINT Few",
+        "ACTION_CONSTRAINT Partial CONSTRAINT Few",
+    ];
+    let constraint = constraints.choose(random).unwrap();
+    let sandbox = create_sandbox(
+        &body,
+        &format!("SPECIFICATION Spec PROPERTY Live CHECK_DEADLOCK FALSE {constraint}"),
+    );
+    let [flat, sets] =
+        ["flat", "sets"].map(|it| check_main(&sandbox, &format!("--allow all --space {it}")));
+    if let Some(error) = sets["error"]
+        .as_str()
+        .filter(|it| it.contains("--space sets cannot run"))
+    {
+        return if error.contains("this fair action") {
+            "no part of Next"
+        } else {
+            "no layout"
+        };
+    }
+    for field in [
+        "error",
+        "verdict",
+        "states",
+        "transitions",
+        "state_digest",
+        "rule_coverage",
+        "violation",
+    ] {
+        assert_eq!(
+            flat[field], sets[field],
+            "{field} of seed {seed}:\n{body}\n{constraint}"
+        );
+    }
+    match (
+        sets["execution"]["space"] == "sets",
+        sets["verdict"] == "verified",
+    ) {
+        (false, _) => "repeated state by state",
+        (true, _) if !constraint.is_empty() => "constrained",
+        (true, true) => "verified",
+        (true, false) => "violation",
+    }
+}
+
+#[test]
+fn fair_actions_and_action_constraints_give_one_result_in_both_spaces() {
+    let expected_counts = [
+        ("verified", 5),
+        ("violation", 5),
+        ("constrained", 5),
+        ("no part of Next", 3),
+    ];
+    assert_outcomes(compare_fair_spaces, &expected_counts);
 }

@@ -168,6 +168,8 @@ Symmetry == Permutations(Owners)
 Length == <<Len(log), {owner}>>
 Moves == owner' # owner
 KeepsMoving == []<><<Moves>>_owner
+Returns == []<>(log = <<>>)
+Unfair == Init /\ [][Next]_owner /\ WF_<<owner, log>>(Next \/ (log' = <<1>> /\ UNCHANGED owner))
 ====
 ",
     );
@@ -181,8 +183,8 @@ KeepsMoving == []<><<Moves>>_owner
             "depends on `owner`, all or part of which the VIEW hides; sets can run with --view off\n",
         ),
         (
-            "INIT Init NEXT Next ACTION_CONSTRAINT Moves",
-            "has an ACTION_CONSTRAINT\n",
+            "SPECIFICATION Unfair PROPERTY Returns",
+            "Pair.tla:15: this fair action has a step that the next-state action lacks",
         ),
         (
             "INIT Init NEXT Next PROPERTY KeepsMoving",

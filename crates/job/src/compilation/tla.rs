@@ -121,7 +121,7 @@ impl SourceModel for TlaSource {
         let options = LoweringOptions {
             checks_liveness: request.checks_liveness,
             uses_symmetry: request.uses_symmetry,
-            counts_orbits: request.is_for_sets,
+            is_for_sets: request.is_for_sets,
             layout_hint: request.layout_hint.clone().unwrap_or_default(),
             warmup_row_count: WARMUP_ROW_COUNT,
             skips_overflow_search: !request.is_for_sets,

@@ -49,6 +49,9 @@ impl Job {
         }
         self.check_summary_shape(&summary)?;
         self.refuse_empty_search(&summary)?;
+        let description = self.compiled.model.get_description();
+        let rule_count = description.rules.len();
+        summary.rule_counts[rule_count - description.repeated_rule_count..].fill(0);
         let mut adjustments = self.spec.adjustments.clone();
         let is_undecided = self.compiled.encoding.may_skip_error(&summary.remarks);
         adjustments.is_symmetry_undecided |= is_undecided;
@@ -96,6 +99,15 @@ impl Job {
                 false => adjustments.layout_hint = Some(hint),
             }
             return self.request_restart(adjustments, "a value lies outside the state layout");
+        }
+        let failed_rule = counterexample.rules.get(counterexample.states.len() - 1);
+        if let (ViolationKind::StepFailed(_), Some(&rule)) = (counterexample.kind, failed_rule)
+            && rule as usize >= rule_count - description.added_rule_count
+        {
+            adjustments.needs_flat_space = true;
+            let reason =
+                "only a search state by state can decide a fair action or an ACTION_CONSTRAINT";
+            return self.request_restart(adjustments, reason);
         }
         let confirm = || Confirmation::new(self).confirm_in_any_order(counterexample);
         match if is_undecided { None } else { confirm()? } {

@@ -136,6 +136,10 @@ impl<'a> Compiler<'a> {
         is_listed
     }
 
+    pub fn get_specification(&self) -> &'a Specification {
+        self.specification
+    }
+
     fn add_register(&mut self) -> Register {
         self.routines.register_count += 1;
         self.routines.register_count - 1

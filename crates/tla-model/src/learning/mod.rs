@@ -15,7 +15,6 @@ use self::speculation::{CutOff, Speculator};
 use crate::fault::{Fallible, Fault};
 use crate::layout::ShapeKind;
 use crate::memo::Stop;
-use crate::system::System;
 use crate::tasks::{TaskRunner, Tasks};
 use novelty::Frontier;
 
@@ -24,21 +23,6 @@ use novelty::Frontier;
 const QUIET_STATE_COUNT: usize = 1 << 9;
 const MAX_EXPLORATION_WORK: u64 = 1 << 21;
 const MAX_FOREST_BYTES: usize = 32 << 20;
-
-/// Names a feature that `system` uses and that the search on sets lacks.
-pub fn find_unlearnable_feature(system: &System) -> Option<&'static str> {
-    let features = [
-        (
-            !system.action_constraints.is_empty(),
-            "the configuration has an ACTION_CONSTRAINT",
-        ),
-        (
-            !system.temporal.step_predicates.is_empty(),
-            "a temporal property has a condition on steps, or a fair action is no disjunct of the next-state action",
-        ),
-    ];
-    (features.into_iter()).find_map(|(is_used, feature)| is_used.then_some(feature))
-}
 
 /// Returns the tasks of each list of [`DecisionTrees`].
 fn list_exported_tasks(tasks: &Tasks) -> [Range<usize>; 4] {
@@ -206,18 +190,27 @@ impl TreeLearner {
         let _ = self.test_predicates(tasks.constraints.clone());
         for rule in tasks.rules.clone() {
             if self.run_task(rule).is_ok() {
-                successors.extend(self.list_successors(state));
+                let is_excluded = tasks.excluded_rules.contains(&rule);
+                successors.extend(
+                    self.list_successors(state)
+                        .into_iter()
+                        .map(|it| (it, is_excluded)),
+                );
             }
         }
-        successors.retain(|successor| {
+        successors.retain(|(successor, is_excluded)| {
             self.load_state(successor);
-            let result = self.test_predicates(tasks.constraints.clone());
+            let result = (self.test_predicates(tasks.constraints.clone())).and(if *is_excluded {
+                Err(Fault::Refuted)
+            } else {
+                Ok(())
+            });
             if result == Err(Fault::Refuted) {
                 let _ = self.test_predicates(tasks.invariants.clone());
             }
             result.is_ok() && is_safe
         });
-        successors
+        successors.into_iter().map(|it| it.0).collect()
     }
 
     /// Learns `state`, and adds its successors to the frontier, unless it `is_given` by the caller and
@@ -355,6 +348,7 @@ impl Learner for TreeLearner {
             invariants,
             predicates,
             constraints,
+            excluded_rules: tasks.excluded_rules.clone(),
             reached_codes: self.reached.codes.clone(),
         }
     }

@@ -293,6 +293,8 @@ fn describe_system(
             .map(create_field)
             .collect(),
         rules: system.rules.iter().map(create_rule).collect(),
+        added_rule_count: system.rules.len() - system.excluded_rules.start,
+        repeated_rule_count: system.fair_rule_locations.len(),
         invariants: (0..).zip(invariant_names).map(create_property).collect(),
         predicates: vec![create_property((0, "")); system.temporal.state_predicates.len()],
         step_predicate_count: system.temporal.step_predicates.len(),

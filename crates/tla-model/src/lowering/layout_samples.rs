@@ -8,7 +8,7 @@ use itertools::Itertools;
 use super::overflow_search::Findings;
 use super::sampling::{MAX_TRIVIAL_DEPTH, Sampler, list_successors};
 use crate::evaluator::Evaluator;
-use crate::fault::{Fallible, MAX_VALUE_DEPTH};
+use crate::fault::{Fallible, Fault, MAX_VALUE_DEPTH};
 use crate::layout::{
     Formats, Inference, LayoutRequest, Samples, UNIVERSAL_FORMAT, ValueCodec, build_layout,
     infer_templates,
@@ -65,6 +65,8 @@ pub struct LayoutSamples {
     /// Sampling has visited every reachable state, and each value has a code.
     pub is_exhaustive: bool,
     evaluator: Evaluator,
+    /// See [`Sampler::failed_rule`].
+    failed_rule: Option<usize>,
     /// The same before sampling, without its store.
     unsampled_evaluator: Evaluator,
     /// By variable.
@@ -86,6 +88,10 @@ fn list_segments(system: &System, names: &mut Vec<String>) -> Vec<Vec<usize>> {
         view.variables.iter().copied().chain(derived).collect(),
         variables,
     ]
+}
+
+pub fn describe_asymmetry(cause: String) -> String {
+    format!("{cause}; sets can run with --symmetry off")
 }
 
 fn raise_headroom(percent: usize) -> usize {
@@ -159,6 +165,7 @@ impl LayoutSamples {
         Ok(Self {
             is_exhaustive: is_exhaustive && inference.is_complete,
             evaluator,
+            failed_rule: sampler.failed_rule,
             unsampled_evaluator,
             samples,
             inference,
@@ -176,8 +183,21 @@ impl LayoutSamples {
         self.request.headroom = raise_headroom(self.request.headroom);
     }
 
-    pub fn find_known_tie(&self) -> Option<String> {
-        self.evaluator.asymmetries.find_known_tie()
+    /// Returns why the samples show that a search on sets would not end.
+    pub fn find_set_obstacle(&self, system: &System) -> Option<String> {
+        let fair_rule = (self.failed_rule).and_then(|it| it.checked_sub(system.excluded_rules.end));
+        let cause = "this fair action has a step that the next-state action lacks, or does not assign every variable";
+        (self
+            .evaluator
+            .asymmetries
+            .find_known_tie()
+            .map(describe_asymmetry))
+        .or_else(|| {
+            Some(format!(
+                "{}: {cause}",
+                system.fair_rule_locations[fair_rule?]
+            ))
+        })
     }
 
     pub fn has_late_values(&self) -> bool {
@@ -185,7 +205,7 @@ impl LayoutSamples {
     }
 
     /// Adds the states of `findings` and the successors that overflowed to the samples. Returns the
-    /// former as tuples, or `None` if a step fails.
+    /// former as tuples, or `None` if a step reaches a limit.
     pub fn add_findings(&mut self, system: &System, findings: &Findings) -> Option<Vec<Value>> {
         let store = self.evaluator.get_store();
         let import_state =
@@ -200,7 +220,7 @@ impl LayoutSamples {
             for rule in &system.rules {
                 let (states, result) =
                     list_successors(&mut self.evaluator, &rule.action, Some(state));
-                result.ok()?;
+                (!result.is_err_and(Fault::is_limit)).then_some(())?;
                 successors.extend(states);
             }
         }

@@ -15,13 +15,12 @@ use rustc_hash::FxHashSet;
 use crate::expansion::model::TlaModel;
 use crate::fault::Fault;
 use crate::layout::MAX_WORD_COUNT;
-use crate::learning::find_unlearnable_feature;
 use crate::system::{System, SystemOptions, compile_system};
 use crate::value::functions::permute_value;
 use crate::value::{MAX_COUNTED_ORDER, export_value, import_value};
 pub use assembly::RuleNamer;
 use assembly::{Assembly, describe_fault, describe_size_limit, encode_tuple};
-use layout_samples::{HintFormat, LayoutSamples};
+use layout_samples::{HintFormat, LayoutSamples, describe_asymmetry};
 pub use options::{LoweringOptions, SampleCache};
 use sampling::{Sampler, list_successors};
 
@@ -70,10 +69,8 @@ pub fn lower_specification(
     let behavior = specification.behavior.as_ref().unwrap_or(&empty_behavior);
     let system_options = SystemOptions {
         checks_liveness: options.checks_liveness,
-        uses_symmetry: options.uses_symmetry,
-        counts_orbits: options.counts_orbits
-            && options.uses_symmetry
-            && !specification.symmetry.is_empty(),
+        uses_symmetry: options.uses_symmetry && !specification.symmetry.is_empty(),
+        is_for_sets: options.is_for_sets,
     };
     let (system, mut evaluator) =
         compile_system(specification, behavior, system_options, &options.stop)?;
@@ -123,13 +120,13 @@ pub fn lower_specification(
         )
     };
     // Sets need a closed layout. Without them, an open one costs little, and it saves restarts.
-    let obstacle = match find_unlearnable_feature(&system) {
+    let obstacle = match system.temporal.set_obstacle.clone() {
         _ if system.view.is_some() => Some(describe_view_obstacle(specification, &options.stop)),
         None if initial_states.len() > MAX_CLOSED_START_STATE_COUNT => Some(format!(
             "the specification has {} initial states, and the limit is {MAX_CLOSED_START_STATE_COUNT}",
             initial_states.len()
         )),
-        feature => feature.map(str::to_owned),
+        obstacle => obstacle,
     };
     let obstacle = obstacle.or_else(|| {
         let order = evaluator.asymmetries.get_group().permutations.len();
@@ -139,10 +136,14 @@ pub fn lower_specification(
         (cause.or_else(|| evaluator.asymmetries.find_known_tie())).map(describe_asymmetry)
     });
     let is_learnable = obstacle.is_none();
-    let mut tie = None;
+    let mut sampled_obstacle = None;
+    let has_step_conditions =
+        !(system.action_constraints.is_empty() && system.temporal.step_predicates.is_empty());
+    let has_flat_features =
+        !options.is_for_sets && (has_step_conditions || !system.group.is_trivial());
     let is_closable = !options.skips_overflow_search
         && is_learnable
-        && system.group.is_trivial()
+        && !has_flat_features
         && witnesses.len() < MAX_CLOSED_ATTEMPTS;
     let closed = is_closable.then(|| {
         let sampling_steps = options
@@ -153,7 +154,7 @@ pub fn lower_specification(
             _ if !witnesses.is_empty() => {
                 collect_samples(evaluator.clone(), Some(sampling_steps)).ok()?
             }
-            Some((key, samples)) if key == system_options => samples,
+            Some((key, samples)) if key == system_options.get_evaluator_key() => samples,
             _ => collect_samples(evaluator.clone(), options.get_sampling_steps()).ok()?,
         };
         let is_saturated = !samples.has_late_values() && witnesses.is_empty();
@@ -162,13 +163,13 @@ pub fn lower_specification(
             MAX_OVERFLOW_SEARCH_BUDGETS * budget as usize,
         );
         if samples.is_exhaustive {
-            tie = samples.find_known_tie();
+            sampled_obstacle = samples.find_set_obstacle(&system);
             return assemble(&samples, false).ok();
         }
         let mut is_complete = false;
         for search_index in 0..=MAX_OVERFLOW_SEARCH_COUNT {
-            tie = samples.find_known_tie();
-            tie.is_none().then_some(())?;
+            sampled_obstacle = samples.find_set_obstacle(&system);
+            sampled_obstacle.is_none().then_some(())?;
             let search_budget = match is_saturated && search_index == 0 {
                 true => budget / SATURATED_OVERFLOW_SEARCH_DIVISOR,
                 false => budget,
@@ -209,15 +210,17 @@ pub fn lower_specification(
     let has_late_values = open_samples
         .as_ref()
         .is_some_and(LayoutSamples::has_late_values);
-    let tie = tie.or_else(|| open_samples.as_ref()?.find_known_tie());
-    let obstacle = obstacle.or(tie.map(describe_asymmetry));
+    let obstacle = (obstacle.or(sampled_obstacle))
+        .or_else(|| open_samples.as_ref()?.find_set_obstacle(&system));
     let is_learnable = obstacle.is_none();
     if options.skips_overflow_search && is_learnable && witnesses.is_empty() {
-        (options.sample_cache).replace_entry(open_samples.map(|samples| (system_options, samples)));
+        (options.sample_cache).replace_entry(
+            open_samples.map(|samples| (system_options.get_evaluator_key(), samples)),
+        );
     }
     let learning_obstacle =
         obstacle.or_else(
-            || match options.skips_overflow_search || !system.group.is_trivial() {
+            || match options.skips_overflow_search || has_flat_features {
                 true => Some("the layout is that of a flat search".to_owned()),
                 false if assembly.has_mixed_kinds_under_fairness() => Some(
                     "a variable under a fairness condition has values of different kinds"
@@ -251,16 +254,12 @@ fn describe_view_obstacle(specification: &Specification, stop: &CancellationToke
     }
 }
 
-fn describe_asymmetry(cause: String) -> String {
-    format!("{cause}; sets can run with --symmetry off")
-}
-
 /// Whether short random walks evaluate a `Print`. The result depends on `specification` alone.
 pub fn is_print_sampled(specification: &Specification, stop: &CancellationToken) -> bool {
     let options = SystemOptions {
         checks_liveness: false,
         uses_symmetry: false,
-        counts_orbits: false,
+        is_for_sets: false,
     };
     let compiled = (specification.behavior.as_ref())
         .and_then(|behavior| compile_system(specification, behavior, options, stop).ok());
@@ -278,7 +277,7 @@ pub fn is_machine_closed(specification: &Specification, stop: &CancellationToken
     let options = SystemOptions {
         checks_liveness: true,
         uses_symmetry: false,
-        counts_orbits: false,
+        is_for_sets: false,
     };
     (specification.behavior.as_ref())
         .and_then(|behavior| compile_system(specification, behavior, options, stop).ok())

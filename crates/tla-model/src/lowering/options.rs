@@ -28,8 +28,8 @@ impl SampleCache {
 pub struct LoweringOptions {
     pub checks_liveness: bool,
     pub uses_symmetry: bool,
-    /// Under a symmetry, the model has all states, and a search on sets counts their orbits.
-    pub counts_orbits: bool,
+    /// The model has all states of an orbit, and rules instead of predicates on steps.
+    pub is_for_sets: bool,
     /// The last result of [`super::LoweredSpecification::widen_layout`] in this run, or nothing.
     pub layout_hint: String,
     /// Replaces the adaptive budget for sampling, in evaluated expressions. Tests use it to make

@@ -25,7 +25,8 @@ pub struct Findings {
     pub expansion_count: usize,
 }
 
-/// Expands about `budget` states at most. Returns `None` if a step fails.
+/// Expands about `budget` states at most. Returns `None` if a step reaches a limit, or a rule that
+/// only sets have fails.
 pub fn find_overflows(
     expander: &mut TlaExpander,
     seeds: &[Vec<u64>],
@@ -36,6 +37,7 @@ pub fn find_overflows(
     for seed in seeds {
         frontier.push_state(seed, true);
     }
+    let declared_count = expander.get_machine().runner.tasks.excluded_rules.start;
     let (mut overflowing, mut novel) = (Vec::<u64>::new(), Vec::<u64>::new());
     let (mut states, mut expansion) = (Vec::new(), Expansion::default());
     let (mut time, mut last_atom_time, mut end_time) = (0, 0, budget);
@@ -47,7 +49,16 @@ pub fn find_overflows(
         expander.expand_states(&states, None, &mut expansion, &mut []);
         let get_state = |index: u32| &states[index as usize * word_count..][..word_count];
         for &(transition, failure) in &expansion.failures {
-            (failure == Fault::Overflow as u32).then_some(())?;
+            match Fault::OUTCOMES[failure as usize] {
+                Fault::Overflow => {}
+                // Sets may be the only way to reach such a violation.
+                Fault::Evaluation | Fault::Refuted
+                    if (transition.rule as usize) < declared_count =>
+                {
+                    continue;
+                }
+                _ => return None,
+            }
             overflowing.extend(get_state(transition.source));
             end_time = end_time.min((TIME_FACTOR * time).max(budget / QUIET_FACTOR));
         }

@@ -58,6 +58,8 @@ pub struct Sampler<'a> {
     /// The least depths of a state with a failed invariant or step, and of one without a successor.
     failure_depth: u32,
     deadlock_depth: u32,
+    /// The first rule whose evaluation has failed.
+    pub failed_rule: Option<usize>,
     /// The work of the last test of the invariants.
     test_step_count: u64,
     /// By rule, a dense index of the action of which it is an instance.
@@ -169,6 +171,7 @@ impl<'a> Sampler<'a> {
             frontier: Vec::new(),
             expansion_count: 0,
             failure_depth: u32::MAX,
+            failed_rule: None,
             deadlock_depth: u32::MAX,
             random: fastrand::Rng::with_seed(0),
             byte_limit: 0,
@@ -285,6 +288,9 @@ impl<'a> Sampler<'a> {
                 let (targets, result) =
                     list_successors(&mut self.evaluator, &rule.action, Some(state));
                 has_failed |= result == Err(Fault::Evaluation);
+                self.failed_rule = self
+                    .failed_rule
+                    .or(has_failed.then_some(rule_index as usize));
                 is_deadlock &= result.is_ok() && targets.is_empty();
                 for target in targets.into_iter().filter(|&target| target != state) {
                     let index = self.add_successor(state, target, depth + 1);

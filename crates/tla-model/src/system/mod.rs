@@ -3,6 +3,8 @@
 pub mod handlers;
 pub mod profile;
 
+use std::ops::Range;
+
 use fleetcheck_model::CancellationToken;
 use fleetcheck_tla::{
     Behavior, Binder, Builtin, DefinitionId, Diagnostic, Expr, Named, Result, Specification,
@@ -13,6 +15,7 @@ use crate::code::{Closure, Code, NodeKind, Rule};
 use crate::compiler::Compiler;
 use crate::evaluator::Asymmetries;
 use crate::evaluator::{Evaluator, MistakeLog};
+use crate::temporal::fair_rules::restrict_rule;
 use crate::temporal::{TemporalChecks, compile_temporal_checks};
 use crate::value::{Group, MAX_GROUP_ORDER, Store, Value, import_value};
 use handlers::{split_guarded_handlers, split_handlers};
@@ -32,6 +35,10 @@ pub struct System {
     /// An action on a state in which no variable has a value.
     pub init: Code,
     pub rules: Vec<Rule>,
+    /// For sets, the steps of the earlier rules that the action constraints exclude, which those rules then lack.
+    pub excluded_rules: Range<usize>,
+    /// For sets, the rules after those are [fair rules](crate::temporal::fair_rules). These are their lines.
+    pub fair_rule_locations: Vec<String>,
     /// By rule, the handlers into which it could not be split. They run only to tell whether they fire.
     pub handler_probes: Vec<Vec<Rule>>,
     pub invariants: Vec<Code>,
@@ -59,8 +66,18 @@ pub struct System {
 pub struct SystemOptions {
     pub checks_liveness: bool,
     pub uses_symmetry: bool,
-    /// The symmetry is [`System::counted_group`].
-    pub counts_orbits: bool,
+    /// The system has a [`System::counted_group`] instead of a group, and rules instead of predicates on steps.
+    pub is_for_sets: bool,
+}
+
+impl SystemOptions {
+    /// Returns options that are equal if the evaluators of their systems are.
+    pub fn get_evaluator_key(self) -> Self {
+        Self {
+            is_for_sets: self.is_for_sets && self.uses_symmetry,
+            ..self
+        }
+    }
 }
 
 impl System {
@@ -82,7 +99,7 @@ pub fn compile_system(
 ) -> Result<(System, Evaluator)> {
     let mut compiler = Compiler::new(specification);
     compiler.order_sites.is_closed = !options.uses_symmetry || specification.symmetry.is_empty();
-    compiler.order_sites.ignores_skipped_errors = options.counts_orbits;
+    compiler.order_sites.ignores_skipped_errors = options.is_for_sets;
     if !compiler.order_sites.is_closed {
         compiler.order_sites.symmetric_operands = specification.list_symmetric_operands();
     }
@@ -100,6 +117,8 @@ pub fn compile_system(
         .collect();
     let mut system = System {
         rules: Vec::new(),
+        excluded_rules: 0..0,
+        fair_rule_locations: Vec::new(),
         handler_probes: Vec::new(),
         view_checks: Vec::new(),
         frozen_values: (specification.frozen_variables.iter())
@@ -162,16 +181,16 @@ pub fn compile_system(
     // Separate handlers change the order of successors, on which a representative depends.
     let has_ordered_successors =
         system.view.is_some() || !system.group.is_trivial() && !system.is_symmetry_proved;
-    if options.counts_orbits {
+    if options.is_for_sets {
         system.counted_group = std::mem::take(&mut system.group);
     }
     let has_constraints =
         !(specification.constraints.is_empty() && system.action_constraints.is_empty());
-    let splits_handlers = !has_ordered_successors || options.counts_orbits;
-    let mut split_action = |action: Code| {
-        let (action, definitions, mut rules) = (action.into(), Vec::new(), Vec::new());
+    let splits_handlers = !has_ordered_successors || options.is_for_sets && system.view.is_none();
+    let split_action = |evaluator: &mut Evaluator, action: Closure| {
+        let (definitions, mut rules) = (Vec::new(), Vec::new());
         split_rule(
-            &mut evaluator,
+            evaluator,
             Rule {
                 action,
                 definitions,
@@ -191,8 +210,42 @@ pub fn compile_system(
             false => rules,
         }
     };
-    let mut rules = split_action(next);
-    (system.temporal).resolve_fairness(&mut rules, &mut split_action, has_constraints);
+    let mut rules = split_action(&mut evaluator, next.into());
+    let has_excluded_rules = options.is_for_sets && !system.action_constraints.is_empty();
+    let declared_count = rules.len();
+    system.excluded_rules = declared_count..declared_count * (1 + usize::from(has_excluded_rules));
+    let first_fair_rule = options.is_for_sets.then_some(system.excluded_rules.end);
+    let fair_rules = (system.temporal).resolve_fairness(
+        &mut rules,
+        &mut evaluator,
+        split_action,
+        has_constraints,
+        first_fair_rule,
+    );
+    let constraint = create_builtin(Builtin::And, system.action_constraints.clone());
+    let is_excluded = create_builtin(Builtin::Not, [constraint.clone()]);
+    let excluded_rules = Vec::from_iter(
+        rules
+            .iter()
+            .take(system.excluded_rules.len())
+            .map(|it| restrict_rule(it, is_excluded.clone())),
+    );
+    for (rule, location) in fair_rules {
+        // They add no name to the coverage.
+        let definitions = rules
+            .first()
+            .map_or(Vec::new(), |it| it.definitions.clone());
+        rules.push(Rule {
+            action: rule.action,
+            definitions,
+            handler_names: Vec::new(),
+        });
+        system.fair_rule_locations.push(location);
+    }
+    for rule in rules.iter_mut().filter(|_| has_excluded_rules) {
+        *rule = restrict_rule(rule, create_node(NodeKind::Attempt(constraint.clone())));
+    }
+    rules.splice(declared_count..declared_count, excluded_rules);
     system.labels = SourceLabels::new(specification, &rules);
     for rule in rules.iter().filter(|_| !splits_handlers) {
         let mut probes = split_guarded_handlers(rule, specification);

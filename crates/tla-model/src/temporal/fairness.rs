@@ -8,23 +8,29 @@ use fleetcheck_tla::{Binder, Builtin, ExprKind, Result, Specification};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
+use super::fair_rules::{list_weaker_actions, require_inclusion, restrict_rule};
 use super::late_guards::find_guarded_part;
 use super::signature::SignatureWriter;
 use super::{TemporalChecks, add_predicate};
 use crate::code::Rule;
 use crate::code::nodes::{create_builtin, create_constant, create_node, remove_caches};
-use crate::code::{Code, Node, NodeKind};
+use crate::code::{Closure, Code, Node, NodeKind};
 use crate::compiler::Compiler;
+use crate::evaluator::Evaluator;
 use crate::value::Value;
 
 /// A `WF_v(A)` or `SF_v(A)`.
 pub struct FairAction {
     name: String,
+    /// The file name and the line of `A`.
+    location: String,
     kind: FairnessKind,
     /// `A`.
     action: Code,
     /// The variables of `v`, if it lists each variable of the specification and nothing else.
     variables: Option<Vec<usize>>,
+    /// The variables of `v`, if it lists nothing else.
+    listed_variables: Option<Vec<usize>>,
     /// `ENABLED` ranges over the variables of an instantiated module.
     is_instantiated: bool,
     enabled: Code,
@@ -107,6 +113,10 @@ impl FairAction {
         let taken = compiler.compile_formula(&fairness.action)?;
         Ok(Self {
             name: fairness.name.clone(),
+            location: compiler
+                .get_specification()
+                .format_location(operands[0].span),
+            listed_variables: variables.clone(),
             kind: match fairness.is_strong {
                 true => FairnessKind::Strong,
                 false => FairnessKind::Weak,
@@ -157,13 +167,16 @@ impl FairAction {
 
 impl TemporalChecks {
     /// `split_action` must have made `rules` of the next-state action. With `has_constraints`, a
-    /// rule may be enabled without an edge.
+    /// rule may be enabled without an edge. Returns the [rules of the fair actions](super::fair_rules) if
+    /// `first_fair_rule` is given, which is the index that the first one gets. Each has the line of its action.
     pub fn resolve_fairness(
         &mut self,
         rules: &mut [Rule],
-        mut split_action: impl FnMut(Code) -> Vec<Rule>,
+        evaluator: &mut Evaluator,
+        split_action: impl Fn(&mut Evaluator, Closure) -> Vec<Rule>,
         has_constraints: bool,
-    ) {
+        first_fair_rule: Option<usize>,
+    ) -> Vec<(Rule, String)> {
         let actions = std::mem::take(&mut self.fair_actions);
         let mut writer = SignatureWriter::default();
         let mut rules_by_signature = FxHashMap::<_, Vec<usize>>::default();
@@ -173,12 +186,15 @@ impl TemporalChecks {
             }
         }
         self.is_machine_closed = !self.has_assumptions;
-        let mut comparisons = Vec::new();
+        let (mut comparisons, mut fair_rules) = (Vec::new(), Vec::new());
         for action in actions {
-            let parts = split_action(action.action);
-            let find_rules =
+            let parts = split_action(evaluator, action.action.clone().into());
+            let mut find_rules =
                 |part: &Rule| rules_by_signature.get(&writer.write_closure(&part.action)?);
-            let own_rules = parts.iter().map(find_rules).collect::<Option<Vec<_>>>();
+            let own_rules = parts
+                .iter()
+                .map(&mut find_rules)
+                .collect::<Option<Vec<_>>>();
             self.is_machine_closed &= own_rules.is_some() && !action.is_instantiated;
             let mut fairness = Fairness {
                 instance: Instance {
@@ -205,7 +221,50 @@ impl TemporalChecks {
                     comparisons
                         .extend(fairness.rules.iter().map(|&rule| (rule, variables.clone())));
                 }
-                None => {
+                None => 'labels: {
+                    // Both spaces create these rules, so that their stores have the same values.
+                    let mut is_included = |evaluator: &mut Evaluator, closure: &Closure| {
+                        let mut actions = list_weaker_actions(&closure.code).into_iter();
+                        actions.any(|code| {
+                            let bindings = closure.bindings.clone();
+                            let parts = split_action(evaluator, Closure { code, bindings });
+                            parts.iter().all(|part| find_rules(part).is_some())
+                        })
+                    };
+                    let is_whole_included = is_included(evaluator, &action.action.clone().into());
+                    let inclusions = Vec::from_iter(
+                        parts
+                            .iter()
+                            .map(|it| is_whole_included || is_included(evaluator, &it.action)),
+                    );
+                    let checked_parts =
+                        Vec::from_iter(parts.iter().zip(inclusions).map(|(part, is_included)| {
+                            match is_included || find_rules(part).is_some() {
+                                true => part.clone(),
+                                false => require_inclusion(evaluator.get_store(), part, rules),
+                            }
+                        }));
+                    let is_comparable = self.has_comparable_values || action.variables.is_some();
+                    match (
+                        action.listed_variables.filter(|_| is_comparable),
+                        first_fair_rule,
+                    ) {
+                        (Some(variables), Some(first)) => {
+                            let changed = create_node(NodeKind::Changed(variables));
+                            let start = first + fair_rules.len();
+                            fairness.rules = (start..start + parts.len()).collect();
+                            fair_rules.extend(checked_parts.iter().map(|it| {
+                                (restrict_rule(it, changed.clone()), action.location.clone())
+                            }));
+                            break 'labels;
+                        }
+                        (Some(_), None) => {}
+                        (None, _) => {
+                            let cause = "the subscript of this fair action is no list of variables with comparable values";
+                            (self.set_obstacle)
+                                .get_or_insert(format!("{}: {cause}", action.location));
+                        }
+                    }
                     let taken = add_predicate(&mut self.step_predicates, action.taken);
                     fairness.taken = Some(taken);
                     if let Some(variables) = action.variables.filter(|_| !action.is_instantiated) {
@@ -233,5 +292,6 @@ impl TemporalChecks {
                 query.kind = QueryKind::Lasso;
             }
         }
+        fair_rules
     }
 }

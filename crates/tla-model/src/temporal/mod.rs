@@ -1,5 +1,6 @@
 //! Turns the negation of each temporal property into searches for a fair cycle.
 
+pub mod fair_rules;
 mod fairness;
 mod late_guards;
 mod normal_form;
@@ -37,6 +38,10 @@ pub struct TemporalChecks {
     /// Until [`Self::resolve_fairness`] turns them into `fairness`.
     fair_actions: Vec<FairAction>,
     has_assumptions: bool,
+    /// Every assignment of the fair actions and of the rules is comparable with the others of its variable.
+    has_comparable_values: bool,
+    /// Why the formulas cannot be checked on sets, with the line.
+    pub set_obstacle: Option<String>,
 }
 
 fn add_predicate(predicates: &mut Vec<Code>, code: Code) -> usize {
@@ -69,6 +74,10 @@ impl TemporalChecks {
                 if matches!(formula, Temporal::Always(_)) {
                     code = create_builtin(Builtin::Not, [code]);
                 }
+                let location = compiler.get_specification().format_location(action.span);
+                (self.set_obstacle).get_or_insert(format!(
+                    "{location}: this temporal formula has a condition on steps"
+                ));
                 let index = add_predicate(&mut self.step_predicates, code);
                 match is_universal {
                     true => Formula::NoStep(index),
@@ -148,7 +157,8 @@ pub fn compile_temporal_checks<'a>(
         .iter()
         .map(|it| FairAction::compile(compiler, it));
     checks.fair_actions = actions.try_collect()?;
-    for action in &checks.fair_actions {
+    checks.has_comparable_values = specification.has_comparable_fair_actions();
+    for action in (checks.fair_actions.iter()).filter(|_| !checks.has_comparable_values) {
         (checks.step_checks).extend(action.compile_step_check(compiler, specification)?);
     }
     tracing::debug!(

@@ -100,7 +100,7 @@ fn check_weights(seed: u64) -> Option<bool> {
     let specification = generate_specification(seed);
     let options = LoweringOptions {
         uses_symmetry: true,
-        counts_orbits: true,
+        is_for_sets: true,
         sampling_steps: Some(1 << 17),
         ..LoweringOptions::default()
     };

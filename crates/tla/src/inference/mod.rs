@@ -43,6 +43,8 @@ pub struct Findings {
     pub hidden_assignments: HashMap<Span, bool>,
     /// A use of a hidden variable in the message of a `Print` or an `Assert`.
     pub printed_read: Option<HiddenRead>,
+    /// No comparison of two values of one variable fails.
+    pub has_comparable_variables: bool,
     /// By the set of each `CHOOSE` and the operand of each `SetToSeq` or `ToString`, whether it may have a model
     /// value that the `SYMMETRY` permutes.
     pub ordered_operands: HashMap<*const Expr, bool>,
@@ -88,7 +90,21 @@ pub fn infer_findings<'a>(
     for formula in predicates {
         inference.infer_facts(formula, &Scope::default());
     }
+    inference.findings.has_comparable_variables =
+        inference.variable_types.iter().all(Type::is_comparable);
     (!inference.is_exhausted()).then_some(inference.findings)
+}
+
+impl Specification {
+    /// Whether every value that a fair action assigns, even before a false guard, is comparable with all values
+    /// of its variable. The action then fails on a step only if the enumeration of its own steps does.
+    pub fn has_comparable_fair_actions(&self) -> bool {
+        let fairness = self.behavior.iter().flat_map(|it| &it.fairness);
+        let formulas = Vec::from_iter(fairness.map(|it| &it.enabled));
+        formulas.is_empty()
+            || infer_findings(self, &BTreeSet::new(), &formulas)
+                .is_some_and(|it| it.has_comparable_variables)
+    }
 }
 
 fn count_enabled_operands(node: &Expr) -> usize {

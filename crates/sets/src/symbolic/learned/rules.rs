@@ -138,7 +138,12 @@ impl LearnedTerms {
         }
         conjuncts.retain(|conjunct| !is_preserved_bound(conjunct, alternative));
         let constraints = translator.translate_fork(&conjuncts);
-        let is_excluded = constraints.exits[Exit::Refuted as usize];
+        let is_excluded = match trees.excluded_rules.contains(&rule) {
+            true => terms.negate_term(
+                terms.disjoin_terms(constraints.is_unknown, create_failure(terms, &constraints)),
+            ),
+            false => constraints.exits[Exit::Refuted as usize],
+        };
         let (mut step_fails, mut is_unknown) =
             (create_failure(terms, &constraints), constraints.is_unknown);
         for tree in (trees.invariants.iter()).filter(|_| is_excluded != TermId::FALSE) {

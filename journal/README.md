@@ -21,11 +21,14 @@ The third fix to one mechanism starts with a review of its design note.
 | [Liveness](design/liveness.md) | Fixpoints on a stored graph of cores |
 | [Code generation](design/code-generation.md) | Every node compiles Murphi with Cranelift |
 | [Forecast](design/forecast.md) | The rest of a search is estimated from the sizes of its levels |
+| [Community modules](design/community-modules.md) | Own definitions are bundled, and compared with the published ones on all small arguments |
 | [Doubts](design/doubts.md) | A run with an unsettled doubt is not verified, and a bounded search settles those of small models |
 | [Hidden errors](design/hidden-errors.md) | Inferred types decide whether a hidden assignment can fail, and a quantifier with a partial operator evaluates every permuted element |
 | [Mutation](design/mutation.md) | A mutant is an edit of the text, and one search in the interpreter compares all with the original |
 | [Conformance tests](design/conformance-tests.md) | An implementation takes, for each mutant, a step on which that differs from the model |
 | [Production logs](design/production-logs.md) | Logs are divided by space and clock, and a depth-first search orders the clocks |
+| [PlusCal](design/pluscal.md) | One translator serves `translate`, algorithms without a translation, and the check for stale ones |
+| [TLC's interface](design/tlc-interface.md) | `tlc` formats the result of an ordinary run, and enumerates states again where TLC's order matters |
 | [Simulation](design/simulation.md) | Random walks find the defects that lie beyond a breadth-first search |
 | [Required walks](design/required-walks.md) | The walks that a verdict waits for are independent segments, which threads and members share |
 | [Locality](design/locality.md) | How the first engine chose its leaf; replaced by sets |

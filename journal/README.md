@@ -21,11 +21,14 @@ The third fix to one mechanism starts with a review of its design note.
 | [Liveness](design/liveness.md) | Fixpoints on a stored graph of cores |
 | [Code generation](design/code-generation.md) | Every node compiles Murphi with Cranelift |
 | [Forecast](design/forecast.md) | The rest of a search is estimated from the sizes of its levels |
+| [Community modules](design/community-modules.md) | Own definitions are bundled, and compared with the published ones on all small arguments |
 | [Doubts](design/doubts.md) | A run with an unsettled doubt is not verified, and a bounded search settles those of small models |
 | [Hidden errors](design/hidden-errors.md) | Inferred types decide whether a hidden assignment can fail, and a quantifier with a partial operator evaluates every permuted element |
 | [Mutation](design/mutation.md) | A mutant is an edit of the text, and one search in the interpreter compares all with the original |
 | [Conformance tests](design/conformance-tests.md) | An implementation takes, for each mutant, a step on which that differs from the model |
 | [Production logs](design/production-logs.md) | Logs are divided by space and clock, and a depth-first search orders the clocks |
+| [PlusCal](design/pluscal.md) | One translator serves `translate`, algorithms without a translation, and the check for stale ones |
+| [TLC's interface](design/tlc-interface.md) | `tlc` formats the result of an ordinary run, and enumerates states again where TLC's order matters |
 | [Simulation](design/simulation.md) | Random walks find the defects that lie beyond a breadth-first search |
 | [Required walks](design/required-walks.md) | The walks that a verdict waits for are independent segments, which threads and members share |
 | [Locality](design/locality.md) | How the first engine chose its leaf; replaced by sets |
@@ -42,6 +45,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Factored trees](design/factored-trees.md) | Each assignment has a subtree of its own, and a witness is tested only on the trees that lack it |
 | [Declared symmetries](design/declared-symmetries.md) | A TLA+ `SYMMETRY` is proved or watched, and sets count its orbits on any layout |
 | [Frozen variables](design/frozen-variables.md) | A `VIEW` that hides only unread variables is replaced by keeping them constant |
+| [Fair rules](design/fair-rules.md) | On sets, a fair action gets rules of its own, and an action constraint divides each rule |
 | [Two layouts](design/two-layouts.md) | An open layout for the flat search, and a closed one for sets |
 
 ## Reductions
@@ -67,6 +71,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [TLA+ lowering](design/tla-lowering.md) | Layouts are inferred from samples, and evaluations are memoized |
 | [TLA+ evaluation](design/tla-evaluation.md) | Both evaluators share one definition of errors and laziness |
 | [Transition tables](design/transition-tables.md) | Tables over batches of rows answer before the decision trees |
+| [Bags](design/bags.md) | A flag per message and count, and operators that read only the entries that matter |
 | [Flat TLA+ speed](design/flat-tla-speed.md) | Fewer lookups for each state on one thread |
 | [Canonical forms](design/canonical-forms.md) | Permutations as conditional swaps, one vector for the digest of an orbit, and a filter that keeps the least origin |
 | [Thread scaling](design/thread-scaling.md) | A thread expands the states that it has generated |
@@ -93,6 +98,7 @@ The third fix to one mechanism starts with a review of its design note.
 | Note | Decision |
 |---|---|
 | [The replicated log](design/replicated-log.md) | Fixed members, a bootstrap by a client, recovery by granted votes, and the migration |
+| [Rolling upgrades](design/rolling-upgrades.md) | Builds with one log schema share the log but no search; a verdict is reused by a hash of its request |
 | [Backup and restore](design/backup-and-restore.md) | A restore appends, and skips the ids that a lost cluster may have assigned |
 | [Wide voter set](design/wide-voter-set.md) | Every node of a cluster file votes, through relays |
 | [Restarted members](design/restarted-members.md) | A restarted node does not vote until it is admitted |

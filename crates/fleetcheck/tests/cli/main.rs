@@ -35,6 +35,7 @@ mod migration_faults;
 mod model_library;
 mod mutation;
 mod nested_values;
+mod nightly;
 mod node_changes;
 mod outbox;
 mod output_files;

@@ -7,8 +7,7 @@ use fleetcheck_engine::{
 };
 
 use fleetcheck_testkit::members::models::{
-    FAILING_INVARIANT, FAILING_LIVENESS, HOLDING_LIVENESS, add_plans, create_counters,
-    create_problem,
+    FAILING_INVARIANT, FAILING_LIVENESS, HOLDING_LIVENESS, create_counters, create_problem,
 };
 use fleetcheck_testkit::members::{Cluster, search_alone};
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use fleetcheck_model::{CancellationToken, memory_shares};
-use fleetcheck_sets::{Plan, PlanRequest, Planner, PlannerOptions, Purpose};
+use fleetcheck_sets::{ClosureSample, Plan, PlanRequest, Planner, PlannerOptions, Purpose};
 
 use self::task::BackgroundTask;
 use crate::search::Search;
@@ -196,7 +196,14 @@ impl MemberPlanner {
         purpose: Purpose,
     ) -> Result<PlanTask, EngineError> {
         let (compiled, planner) = (Arc::clone(&self.compiled), Arc::clone(&self.planner));
-        let request = self.create_request(search, member, purpose);
+        let mut request = self.create_request(search, member, purpose);
+        // The search may go on before the task ends, so the task must not use its sets.
+        let running_sets = compiled.running_sets.lock().upgrade();
+        if let (Purpose::ReplacePlan(plan), Some(sets)) = (&request.purpose, running_sets) {
+            let context = &mut sets.create_context();
+            request.sample =
+                ClosureSample::new(context, plan, request.seconds, request.shared_seed);
+        }
         let options = PlannerOptions {
             plan_directory: self.plan_directory.clone(),
         };
@@ -263,6 +270,7 @@ impl MemberPlanner {
             shared_seed: ledger.elapsed_micros ^ planning.planning_seconds.to_bits(),
             member_seed: if is_screening { 0 } else { member.into() },
             min_work_ratio: planning.task.min_work_ratio,
+            sample: None,
             min_probe_rate: planning.task.min_probe_rate,
             min_trial_rate: planning.task.min_trial_rate,
             // Trials are not charged, so they must fit beside the shards.

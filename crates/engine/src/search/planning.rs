@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use fleetcheck_sets::{Plan, SetError};
+use fleetcheck_sets::{Plan, SetError, compute_rate_divisor};
 use serde::{Deserialize, Serialize};
 
 use super::forecast::estimate_steady_growth;
@@ -10,7 +10,8 @@ use super::ledger::Ledger;
 use super::merge::Merge;
 use super::placement::Capacity;
 use super::policy::{
-    Decision, Event, Fleet, Observation, PlanningTask, Position, Promise, select_space,
+    Decision, Event, Fleet, Observation, PlanningTask, Position, Promise, TuningSchedule,
+    select_space,
 };
 use crate::error::Interruption;
 use crate::{EngineError, Hook, Problem, Reduction, SearchOrder, Strategy};
@@ -26,9 +27,9 @@ const MAX_SECONDS_PER_STATE: f64 = 3e-6;
 /// The age of the search grows by this factor before a postponed round is repeated.
 const POSTPONEMENT_FACTOR: f64 = 1.15;
 
-/// A level on sets is interrupted for a decision once it has taken this many times as long as the
-/// levels before it, and at least the minimum. Its memos make the repetition cheap.
-const OVERRUN_FACTOR: u64 = 6;
+/// A level on sets is interrupted for a decision when a tuning is due, within these multiples of the time of the
+/// levels before it, and after at least the minimum. Its memos make the repetition cheap.
+const OVERRUN_FACTORS: (u64, u64) = (2, 6);
 const MIN_OVERRUN_MICROS: u64 = 1_000_000;
 /// A closure that has overrun is repeated after a search in level order for this part of its timeout.
 /// After further overruns of the same level, the search gets the whole timeout.
@@ -132,6 +133,7 @@ pub struct PlanningSchedule {
     /// A search in closure order has met a violation, whose schedule is being sought.
     pub has_seen_violation: bool,
     lacks_key: bool,
+    tuning: TuningSchedule,
     key_thread_count: Option<f64>,
     /// The screening or planning round that is due or running.
     pub task: PlanningTask,
@@ -150,7 +152,7 @@ impl PlanningSchedule {
         })
     }
 
-    fn record_position(&mut self, ledger: &Ledger) {
+    fn record_position(&mut self, ledger: &Ledger, problem: &Problem) {
         if self.strategy.sequence != ledger.strategy.sequence {
             self.earlier_seconds += self.strategy.current.seconds;
             self.strategy = StrategyHistory {
@@ -160,14 +162,16 @@ impl PlanningSchedule {
         }
         // The layered space stores all states of an orbit.
         let is_on_sets = ledger.strategy.plan.is_some();
-        let divisor = if is_on_sets {
-            ledger.weight_divisor.max(1)
-        } else {
-            1
+        let divisor = match is_on_sets {
+            true => compute_rate_divisor(
+                ledger.weight_divisor.max(1),
+                problem.model.get_program().is_none(),
+            ),
+            false => 1.0,
         };
         let current = Position {
             seconds: ledger.elapsed_micros as f64 / 1e6,
-            state_count: ledger.total.count as f64 / divisor as f64,
+            state_count: ledger.total.count as f64 / divisor,
             level_count: ledger.get_level_count(),
         };
         let history = &mut self.strategy;
@@ -189,7 +193,7 @@ impl PlanningSchedule {
         capacities: &[Capacity],
         problem: &Problem,
     ) -> Decision {
-        self.record_position(ledger);
+        self.record_position(ledger, problem);
         let thread_counts = capacities
             .iter()
             .map(|member| f64::from(member.thread_count));
@@ -211,6 +215,7 @@ impl PlanningSchedule {
             earlier: self.strategy.milestones[0],
             planned_seconds: self.strategy.planned_seconds,
             lacks_key: self.lacks_key,
+            tuning: self.tuning,
             key_thread_count: self.key_thread_count,
             has_key: decode_plan(&ledger.strategy).is_some_and(|plan| plan.has_key()),
             entry_growth: last.entry_count as f64 / previous.entry_count as f64,
@@ -328,7 +333,7 @@ impl PlanningSchedule {
         {
             return Decision::Continue;
         }
-        self.record_position(ledger);
+        self.record_position(ledger, problem);
         let event = match &mut self.strategy.screening {
             Screening::Running { member } => {
                 if is_sole_owner || *member as usize >= capacities.len() {
@@ -381,9 +386,13 @@ impl PlanningSchedule {
                 .map(|member| f64::from(member.thread_count));
             self.key_thread_count = Some(thread_counts.sum());
         }
+        if ledger.strategy.plan.is_some() && !self.task.needs_new_key {
+            self.tuning
+                .record_round(self.strategy.current.seconds, proposal.is_some());
+        }
         self.needs_plan = false;
         self.cancel_screening();
-        // A refined plan has no probe of its own.
+        // A tuned plan has no probe of its own.
         let previous_rate = ledger
             .strategy
             .plan
@@ -395,7 +404,13 @@ impl PlanningSchedule {
 
     /// Returns the time after which a new level is interrupted, if a better plan could follow.
     pub fn get_level_timeout(&self, ledger: &Ledger, problem: &Problem) -> Option<Duration> {
-        let micros = (OVERRUN_FACTOR.saturating_mul(ledger.elapsed_micros)).max(MIN_OVERRUN_MICROS);
+        let (age, (min_factor, max_factor)) = (ledger.elapsed_micros, OVERRUN_FACTORS);
+        let micros = ((1e6 * self.tuning.min_age) as u64).saturating_sub(age);
+        let micros = (micros.clamp(
+            age.saturating_mul(min_factor),
+            age.saturating_mul(max_factor),
+        ))
+        .max(MIN_OVERRUN_MICROS);
         let micros = match problem.hooks.get_random_plans() {
             None => Some(micros),
             Some(_) => (problem.hooks.contains(Hook::InterruptLevels))
@@ -425,7 +440,7 @@ impl PlanningSchedule {
         problem: &Problem,
     ) -> Result<(), EngineError> {
         tracing::info!(?interruption, "rebuilding shards");
-        self.record_position(ledger);
+        self.record_position(ledger, problem);
         if interruption == Interruption::Overrun {
             let timeout = self.get_level_timeout(ledger, problem);
             ledger.elapsed_micros += timeout.unwrap_or_default().as_micros() as u64;

@@ -9,27 +9,24 @@ use crate::Space;
 const FIRST_PLANNING_SECONDS: f64 = 0.015;
 /// The budget of the first planning round on several threads. On one it is twice as long.
 const FIRST_BUDGET_SECONDS: f64 = 0.15;
-/// All rounds together get that first budget and this share of the run, which stays under a tenth of
+/// All rounds of a flat search together get that first budget and this share of the run, which stays under a tenth of
 /// any run of 5 s.
 const PLANNING_SHARE: f64 = 0.07;
 /// The share of the run for each round of a flat search, which has turned down a plan already.
 const FLAT_PLANNING_SHARE: f64 = 0.02;
-/// A shorter round rarely finds a plan that repays a restart of sets.
-const MIN_REPLANNING_SECONDS: f64 = 0.6;
-/// The same for a plan with a key, which a round improves less.
-const MIN_REFINEMENT_SECONDS: f64 = 1.0;
+/// A search on sets first tunes its plan at this age, for this share of its age.
+const MIN_TUNING_AGE: f64 = 0.5;
+const TUNING_SHARE: f64 = 0.5;
+/// A search with a new plan is tuned at this multiple of the age of the last, so that restarts end.
+const RETUNING_FACTOR: f64 = 1.5;
 /// The rest of a search with a key takes about this power of the growth of its cores per round, as a
 /// multiple of its age.
 const REMAINDER_EXPONENT: f64 = 2.5;
 const MAX_REMAINDER: f64 = 10.0;
 /// The first rounds leave most of a fleet idle, so that multiple falls with this power of its members.
 const IDLENESS_EXPONENT: f64 = 0.25;
-/// The best of many refinements claims about this power of its real gain.
-const CLAIM_EXPONENT: i32 = 2;
-/// A restart with a refined plan must be expected to end this many times sooner.
+/// A restart with a tuned plan must be expected to end this many times sooner.
 const RESTART_MARGIN: f64 = 1.1;
-/// A round adds at most this share of the age to that, because a better plan shortens the remainder.
-const MAX_REPLANNING_AGE_SHARE: f64 = 0.3;
 const MAX_BUDGET_SECONDS: f64 = 40.0;
 /// A key is replaced if the run has this many times the threads for which it was chosen.
 const MAX_FLEET_GROWTH: f64 = 4.0;
@@ -62,7 +59,7 @@ const SLOW_THREAD_RATE: f64 = 1.5e6;
 const LONG_REMAINDER_FACTOR: f64 = 4.0;
 /// They also slow its first levels on sets, for about this multiple of the time of its planning.
 const LEARNING_FACTOR: f64 = 3.0;
-const MAX_LEARNING_SECONDS: f64 = 5.0;
+const MAX_LEARNING_SECONDS: f64 = 2.5;
 /// Until this multiple of that age, they are given up only if they lag by the wider margin.
 const LATE_LEARNING_FACTOR: f64 = 3.0;
 const LEARNING_LAG_MARGIN: f64 = 10.0;
@@ -113,6 +110,24 @@ pub struct Position {
     pub level_count: u32,
 }
 
+/// When a search on sets may tune its plan again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct TuningSchedule {
+    pub min_age: f64,
+    /// The rounds since the last one that found a better plan. Each halves the share of the next.
+    failure_count: i32,
+}
+
+impl TuningSchedule {
+    /// Records a round in a search of `age`, which restarts if it `has_succeeded`.
+    pub fn record_round(&mut self, age: f64, has_succeeded: bool) {
+        (self.min_age, self.failure_count) = match has_succeeded {
+            true => (RETUNING_FACTOR * age, 0),
+            false => (PLANNING_INTERVAL_FACTOR * age, self.failure_count + 1),
+        };
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Fleet {
     /// Those of the member with the most.
@@ -143,6 +158,7 @@ pub struct Observation {
     pub key_thread_count: Option<f64>,
     /// The last planning round found no key.
     pub lacks_key: bool,
+    pub tuning: TuningSchedule,
     /// The order that a search on sets has, or would have.
     pub is_level_order: bool,
     pub current: Position,
@@ -180,7 +196,7 @@ pub struct PlanningTask {
     pub min_probe_rate: f64,
     /// Infinite if trials do not count.
     pub min_trial_rate: f64,
-    /// How many times less work than the running plan it must need, if that has a key.
+    /// How many times better than the running plan it must be.
     pub min_work_ratio: f64,
     /// The key of the running plan has too few values for the fleet, so any new plan replaces it.
     pub needs_new_key: bool,
@@ -266,11 +282,11 @@ impl Observation {
     /// find most states after its peak.
     fn estimate_remainder(&self) -> Option<f64> {
         match self.entry_growth {
-            _ if self.event == Event::LevelOverran => Some(2.0),
+            _ if self.event == Event::LevelOverran => Some(4.0),
             _ if !self.has_key || self.is_level_order => {
-                (self.last_level_share > 0.2).then_some(1.0)
+                (self.last_level_share > 0.2).then_some(2.0)
             }
-            growth @ 1.7.. => Some(
+            growth @ 1.4.. => Some(
                 growth.powf(REMAINDER_EXPONENT).min(MAX_REMAINDER)
                     / self.fleet.count_members().powf(IDLENESS_EXPONENT),
             ),
@@ -351,7 +367,7 @@ impl Observation {
             min_trial_rate,
             needs_new_key: self.needs_new_key(),
             min_work_ratio: RESTART_MARGIN
-                * (1.0 + self.estimate_remainder().map_or(1.0, f64::recip)).powi(CLAIM_EXPONENT),
+                * (1.0 + self.estimate_remainder().map_or(1.0, f64::recip)),
         }
     }
 }
@@ -424,6 +440,9 @@ fn schedule_planning(observation: &Observation) -> Option<Decision> {
             observation.create_task(observation.get_first_budget()),
         ));
     }
+    if !is_flat {
+        return schedule_tuning(observation);
+    }
     let is_first = observation.planning_seconds == 0.0;
     let min_age = match observation.planned_seconds {
         None if is_first => FIRST_PLANNING_SECONDS,
@@ -435,31 +454,33 @@ fn schedule_planning(observation: &Observation) -> Option<Decision> {
     // A screening stops nobody, so it needs no allowance, and one unlucky screening decides nothing.
     // On a single thread, the first one ends before more members join, which would abort a round.
     let is_first_of_program = is_first && observation.learned_growth == 0.0;
-    if is_flat && (observation.fleet.total_thread_count > 1.0 || is_first_of_program) {
+    if observation.fleet.total_thread_count > 1.0 || is_first_of_program {
         let seconds = match observation.fleet.total_thread_count > 1.0 {
             true => observation.get_flat_budget(),
             false => observation.get_first_budget(),
         };
         return Some(Decision::Screen(observation.create_task(seconds)));
     }
-    let get_allowance = |remainder: f64| {
-        FIRST_BUDGET_SECONDS + PLANNING_SHARE * (observation.run_seconds + remainder * age)
-            - observation.planning_seconds
+    let expected_seconds = observation.run_seconds + observation.learned_growth * age;
+    let allowance =
+        FIRST_BUDGET_SECONDS + PLANNING_SHARE * expected_seconds - observation.planning_seconds;
+    let seconds = match is_first {
+        true => observation.get_first_budget(),
+        false => Some(observation.get_flat_budget()).filter(|&it| it <= allowance)?,
     };
-    let max_budget =
-        (MIN_REPLANNING_SECONDS + MAX_REPLANNING_AGE_SHARE * age).min(MAX_BUDGET_SECONDS);
-    let min_budget = match observation.has_key {
-        true => MIN_REFINEMENT_SECONDS,
-        false => MIN_REPLANNING_SECONDS,
-    };
-    let seconds = match is_flat {
-        true if is_first => Some(observation.get_first_budget()),
-        true => Some(observation.get_flat_budget())
-            .filter(|&it| it <= get_allowance(observation.learned_growth)),
-        false => Some(get_allowance(observation.estimate_remainder()?).min(max_budget))
-            .filter(|&seconds| seconds >= min_budget),
-    };
-    Some(Decision::Plan(observation.create_task(seconds?)))
+    Some(Decision::Plan(observation.create_task(seconds)))
+}
+
+fn schedule_tuning(observation: &Observation) -> Option<Decision> {
+    let (age, tuning) = (observation.current.seconds, observation.tuning);
+    let first_age = MIN_TUNING_AGE * observation.fleet.count_members().powf(IDLENESS_EXPONENT);
+    observation
+        .estimate_remainder()
+        .filter(|_| age >= first_age.max(tuning.min_age))?;
+    let seconds = TUNING_SHARE * age / 2_f64.powi(tuning.failure_count);
+    Some(Decision::Plan(
+        observation.create_task(seconds.min(MAX_BUDGET_SECONDS)),
+    ))
 }
 
 fn handle_shortage(observation: &Observation) -> Decision {

@@ -1,14 +1,14 @@
 //! What both state spaces need of a problem: its native code for single states.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fleetcheck_model::{
     CancellationToken, Canonicalizer, Description, Expander, MemoryAccount, MemoryTracker,
     PropertyKind,
 };
-use fleetcheck_sets::SymbolicModel;
+use fleetcheck_sets::{SetSpace, SymbolicModel};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -34,6 +34,8 @@ pub struct CompiledProblem {
     pub round_orbit_count: Arc<Mutex<u128>>,
     /// The flat states of this member that are in the digest of the running audit.
     pub audited_count: Arc<AtomicU64>,
+    /// The sets of the running search, which the planner samples.
+    pub running_sets: Arc<Mutex<Weak<SetSpace>>>,
     /// Built when it is first needed. The error says why the model does not suit sets.
     symbolic_model: Mutex<Option<Result<Arc<SymbolicModel>, String>>>,
     /// Serves [`Problem::set_model`].
@@ -67,6 +69,7 @@ impl CompiledProblem {
             },
             round_orbit_count: Arc::default(),
             audited_count: Arc::default(),
+            running_sets: Arc::default(),
             preparation: SetPreparation::default(),
             symbolic_model: Mutex::default(),
             screening_thread_count: Arc::default(),
@@ -93,6 +96,7 @@ impl CompiledProblem {
             memory: Arc::clone(&self.memory),
             round_orbit_count: Arc::clone(&self.round_orbit_count),
             audited_count: Arc::clone(&self.audited_count),
+            running_sets: Arc::clone(&self.running_sets),
             symbolic_model: Mutex::default(),
             preparation: SetPreparation::default(),
         }

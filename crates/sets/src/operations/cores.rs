@@ -1,18 +1,14 @@
 //! Passes actions through the layers of one core, which are a single path and have no nodes.
 
-use smallvec::SmallVec;
-
 use super::Scope;
 use super::action::{apply_action, create_query, get_step, list_values, resolve_step};
 use super::algebra::unite_sets;
 use super::event_store::Source;
 use super::events::{get_dispatch, get_top_events};
 use super::label_step::LabelStep;
+pub use super::scope::Labels;
 use crate::term::TermId;
 use crate::{RuleSelection, SetId, SetResult};
-
-/// The labels of the core's layers.
-pub type Labels = SmallVec<[u32; 16]>;
 
 pub fn read_labels(scope: &Scope, core: &[u64]) -> Labels {
     let layers = &scope.tables.layers[..scope.tables.plan.core_layer_count];
@@ -120,4 +116,19 @@ impl CoreWalk<'_> {
         let next_step = get_step(scope, step.residual, layer + 1, next_label);
         self.take_step(scope, next_step, layer + 1, false)
     }
+}
+
+/// Returns the node of `layer` for sorted `entries`, whose labels above it are equal.
+pub fn join_cores(scope: &mut Scope, entries: &[(Labels, SetId)], layer: usize) -> SetResult {
+    if let [(labels, set)] = entries
+        && layer == labels.len()
+    {
+        return Ok(*set);
+    }
+    let start = scope.begin_node();
+    for entries in entries.chunk_by(|left, right| left.0[layer] == right.0[layer]) {
+        let child = join_cores(scope, entries, layer + 1)?;
+        scope.push_edge(entries[0].0[layer], child);
+    }
+    scope.finish_node(start)
 }

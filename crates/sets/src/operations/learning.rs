@@ -124,6 +124,7 @@ pub fn close_set(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult {
     loop {
         let events = get_lower_events(scope, Source::Rules(RuleSelection::All), labels);
         let closed = saturate_set(scope, events, start)?;
+        scope.tables.memos.record_closure(labels, closed);
         if extend_model(scope, labels, closed)? {
             return Ok(closed);
         }

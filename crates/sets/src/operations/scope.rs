@@ -1,9 +1,11 @@
 //! The shared and the private data of a running operation.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use fleetcheck_model::{CancellationToken, memory_shares};
@@ -20,6 +22,10 @@ const POLL_INTERVAL: u64 = 2048;
 const TERM_WORK: u64 = 4;
 const RESULT_WORK: u64 = 4;
 const FRONT_CACHE_LENGTH: usize = 1 << 14;
+const MAX_RECENT_CLOSURE_COUNT: usize = 1 << 10;
+
+/// The labels of the core's layers.
+pub type Labels = smallvec::SmallVec<[u32; 16]>;
 
 pub struct Tables {
     pub model: Arc<SymbolicModel>,
@@ -53,6 +59,8 @@ impl Tables {
 pub struct Memos {
     pub terms: Terms,
     pub events: EventStore,
+    /// The cores that were closed last, with their sets. The planner samples them.
+    pub recent_closures: Mutex<VecDeque<(Labels, SetId)>>,
     results: Cache<0>,
     wide_results: Cache<2>,
     /// Into `results` and `wide_results`.
@@ -64,9 +72,20 @@ impl Memos {
         Self {
             terms: Terms::new(positions, shard_count),
             events: EventStore::new(shard_count),
+            recent_closures: Mutex::default(),
             results: Cache::new(memory_shares::SET_RESULTS.compute_bytes(memory_limit)),
             wide_results: Cache::new(memory_shares::WIDE_SET_RESULTS.compute_bytes(memory_limit)),
             insertion_counts: Default::default(),
+        }
+    }
+
+    /// Does nothing while another thread records one.
+    pub fn record_closure(&self, labels: &[u32], set: SetId) {
+        if let Some(mut closures) = self.recent_closures.try_lock() {
+            if closures.len() == MAX_RECENT_CLOSURE_COUNT {
+                closures.pop_front();
+            }
+            closures.push_back((labels.into(), set));
         }
     }
 }

@@ -1,27 +1,30 @@
-//! A copy of some sets with one *level* per field, in which adjacent fields are cheap to exchange.
+//! A copy of a set with one *level* per group of fields, in which adjacent levels are cheap to exchange.
 //!
-//! Every path visits every level, so an exchange renumbers only the nodes between the two fields.
+//! Every path visits every level, so an exchange renumbers only the nodes between the two. A level with only one
+//! label has no nodes, and paths skip it.
 
 use std::sync::Arc;
 
-use hashbrown::HashTable;
 use rustc_hash::FxHashMap;
 
-use crate::SetId;
-use crate::operations::Tables;
-use crate::store::mix_bits;
+use crate::operations::{Scope, Tables};
+use crate::{SetId, SetResult, SymbolicModel};
 
-/// The nodes that branch on one field. An edge has a code in its high half, and the index of a node of
-/// the next level in its low half.
-#[derive(Default)]
+/// The nodes that branch on the labels of some fields.
+#[derive(Clone)]
 pub struct Level {
-    /// Entry `i` is the end of the edges of node `i`, whose codes ascend.
-    ends: Vec<u32>,
+    /// The first has the lowest bits of a label.
+    pub fields: Vec<u32>,
+    /// The only label, of a level without nodes.
+    constant: Option<u32>,
+    /// Node `i` has the edges from entry `i` up to entry `i + 1`, whose labels ascend.
+    starts: Vec<u32>,
+    /// A label in the high half, and the index of a node of the next level that has any in the low half.
     edges: Vec<u64>,
 }
 
-fn create_edge(code: u32, child: u32) -> u64 {
-    u64::from(code) << 32 | u64::from(child)
+fn create_edge(label: u32, child: u32) -> u64 {
+    u64::from(label) << 32 | u64::from(child)
 }
 
 fn split_edge(edge: u64) -> (u32, u32) {
@@ -29,8 +32,26 @@ fn split_edge(edge: u64) -> (u32, u32) {
 }
 
 impl Level {
+    fn new(fields: Vec<u32>, edge_capacity: usize) -> Self {
+        let mut starts = Vec::with_capacity(edge_capacity + 1);
+        starts.push(0);
+        Self {
+            fields,
+            constant: None,
+            starts,
+            edges: Vec::with_capacity(edge_capacity),
+        }
+    }
+
+    fn create_constant(fields: Vec<u32>, label: u32) -> Self {
+        Self {
+            constant: Some(label),
+            ..Self::new(fields, 0)
+        }
+    }
+
     pub fn count_nodes(&self) -> usize {
-        self.ends.len()
+        self.starts.len() - 1
     }
 
     pub fn count_edges(&self) -> usize {
@@ -39,94 +60,173 @@ impl Level {
 
     #[inline]
     fn get_edges(&self, node: u32) -> &[u64] {
-        let start = node
-            .checked_sub(1)
-            .map_or(0, |last| self.ends[last as usize]);
-        &self.edges[start as usize..self.ends[node as usize] as usize]
+        &self.edges[self.starts[node as usize] as usize..self.starts[node as usize + 1] as usize]
+    }
+
+    #[inline]
+    fn finish_node(&mut self) {
+        self.starts.push(self.edges.len() as u32);
     }
 
     /// Returns for each node its number of paths, given those of the nodes of the next level.
-    pub fn count_paths(&self, lower_counts: &[f32]) -> Vec<f32> {
+    pub fn count_paths(&self, lower_counts: Vec<f32>) -> Vec<f32> {
         let count_paths = |node| {
             let edges = self.get_edges(node).iter();
             edges.map(|&edge| lower_counts[edge as u32 as usize]).sum()
         };
-        (0..self.ends.len() as u32).map(count_paths).collect()
+        match self.constant {
+            Some(_) => lower_counts,
+            None => (0..self.count_nodes() as u32).map(count_paths).collect(),
+        }
     }
 
-    /// Returns two levels with `node_count` nodes in the upper one. `list_paths` appends the paths of a
-    /// node, each as its upper code and its lower edge.
+    /// Returns two levels with the nodes of this one in the upper one, and `path_count` paths through both.
+    /// `list_paths` appends the paths of a node, each as its upper label and its lower edge.
     fn create_pair(
-        node_count: usize,
-        mut list_paths: impl FnMut(u32, &mut Vec<(u32, u64)>),
+        &self,
+        fields: [Vec<u32>; 2],
+        path_count: usize,
+        mut list_paths: impl FnMut(&[u64], &mut Vec<(u32, u64)>),
     ) -> [Self; 2] {
-        let [mut upper, mut lower] = [(); 2].map(|()| Self {
-            ends: Vec::with_capacity(2 * node_count),
-            edges: Vec::with_capacity(4 * node_count),
-        });
-        let (mut paths, mut nodes) = (Vec::new(), HashTable::with_capacity(2 * node_count));
-        for node in 0..node_count as u32 {
+        let [mut upper, mut lower] = fields.map(|fields| Self::new(fields, path_count));
+        // An open-addressing table of the lower nodes. An entry is the index of one plus 1.
+        let index_bits = (path_count + path_count / 2).ilog2() + 1;
+        let (mut paths, mut table) = (Vec::new(), vec![0_u32; 1 << index_bits]);
+        for node in 0..self.count_nodes() as u32 {
             paths.clear();
-            list_paths(node, &mut paths);
-            // The lower edges of one upper code ascend already.
-            paths.sort_by_key(|path| path.0);
+            list_paths(self.get_edges(node), &mut paths);
+            // The lower edges of one upper label ascend already.
+            if !paths.is_sorted_by_key(|path| path.0) {
+                paths.sort_by_key(|path| path.0);
+            }
             for paths in paths.chunk_by(|left, right| left.0 == right.0) {
                 let edges = paths.iter().map(|path| path.1);
-                let hash = edges.clone().fold(0, |hash, edge| mix_bits(hash ^ edge));
-                let is_equal = |&(_, other): &(u64, u32)| {
-                    lower.get_edges(other).iter().copied().eq(edges.clone())
-                };
-                let entry = nodes.entry(hash, is_equal, |entry| entry.0);
-                let entry = entry.or_insert_with(|| {
-                    lower.edges.extend(edges);
-                    lower.ends.push(lower.edges.len() as u32);
-                    (hash, lower.ends.len() as u32 - 1)
+                let hash = (edges.clone()).fold(0_u64, |hash, edge| {
+                    (hash.rotate_left(23) ^ edge).wrapping_mul(0x9e37_79b9_7f4a_7c15)
                 });
-                upper.edges.push(create_edge(paths[0].0, entry.get().1));
+                let mut index = (hash >> (64 - index_bits)) as usize;
+                while table[index] != 0
+                    && !(lower.get_edges(table[index] - 1).iter().copied()).eq(edges.clone())
+                {
+                    index = (index + 1) & (table.len() - 1);
+                }
+                if table[index] == 0 {
+                    lower.edges.extend(edges);
+                    lower.finish_node();
+                    table[index] = lower.count_nodes() as u32;
+                }
+                upper.edges.push(create_edge(paths[0].0, table[index] - 1));
             }
-            upper.ends.push(upper.edges.len() as u32);
+            upper.finish_node();
         }
         [upper, lower]
     }
 
-    /// Returns the levels with the field of `lower` above that of this one.
-    fn exchange_fields(&self, lower: &Self) -> [Self; 2] {
-        Self::create_pair(self.count_nodes(), |node, paths| {
-            for (code, middle) in self.get_edges(node).iter().copied().map(split_edge) {
-                let edges = lower.get_edges(middle).iter().copied().map(split_edge);
-                paths.extend(
-                    edges.map(|(lower_code, child)| (lower_code, create_edge(code, child))),
-                );
-            }
+    fn count_pair_paths(&self, lower: &Self) -> usize {
+        (self
+            .edges
+            .iter()
+            .map(|&edge| lower.get_edges(edge as u32).len()))
+        .sum()
+    }
+
+    /// Returns the level of the first field, which has `width` bits, and that of the others.
+    fn split_first_field(&self, width: u32) -> [Self; 2] {
+        let (mask, fields) = (
+            (1 << width) - 1,
+            [&self.fields[..1], &self.fields[1..]].map(Vec::from),
+        );
+        let [upper, lower] = fields.clone();
+        if let Some(label) = self.constant {
+            return [
+                Self::create_constant(upper, label & mask),
+                Self::create_constant(lower, label >> width),
+            ];
+        }
+        let mut codes = self.edges.iter().map(|&edge| split_edge(edge).0 & mask);
+        let first_code = codes.next().expect("a level has an edge");
+        if codes.all(|code| code == first_code) {
+            let edges = (self.edges.iter().copied().map(split_edge))
+                .map(|(label, child)| create_edge(label >> width, child));
+            let lower = Self {
+                fields: lower,
+                edges: edges.collect(),
+                ..self.clone()
+            };
+            return [Self::create_constant(upper, first_code), lower];
+        }
+        self.create_pair(fields, self.count_edges(), |edges, paths| {
+            let edges = edges.iter().copied().map(split_edge);
+            paths.extend(
+                edges.map(|(label, child)| (label & mask, create_edge(label >> width, child))),
+            );
         })
     }
 
-    /// Returns the levels for the bits of the codes in `mask`, and for the others.
-    fn split_codes(&self, mask: u32) -> [Self; 2] {
-        Self::create_pair(self.count_nodes(), |node, paths| {
-            let edges = self.get_edges(node).iter().copied().map(split_edge);
-            paths
-                .extend(edges.map(|(code, child)| (code & mask, create_edge(code & !mask, child))));
-        })
+    /// Returns one level for this one, whose labels have `width` bits, and `lower`.
+    fn merge_level(&self, width: u32, lower: &Self) -> Self {
+        let fields = [&self.fields[..], &lower.fields].concat();
+        let relabel = |level: &Self, convert: &dyn Fn(u32) -> u32| Self {
+            fields: fields.clone(),
+            constant: level.constant.map(convert),
+            starts: level.starts.clone(),
+            edges: Vec::from_iter(
+                level
+                    .edges
+                    .iter()
+                    .map(|&edge| create_edge(convert(split_edge(edge).0), edge as u32)),
+            ),
+        };
+        match (self.constant, lower.constant) {
+            (Some(low), _) => return relabel(lower, &|high| high << width | low),
+            (_, Some(high)) => return relabel(self, &|low| high << width | low),
+            _ => {}
+        }
+        let mut merged = Self::new(fields, self.count_pair_paths(lower));
+        for node in 0..self.count_nodes() as u32 {
+            let start = merged.edges.len();
+            for (low, middle) in self.get_edges(node).iter().copied().map(split_edge) {
+                let edges = lower.get_edges(middle).iter().copied().map(split_edge);
+                (merged.edges)
+                    .extend(edges.map(|(high, child)| create_edge(high << width | low, child)));
+            }
+            merged.edges[start..].sort_unstable();
+            merged.finish_node();
+        }
+        merged
+    }
+
+    /// Drops the nodes if they have only one label. They then have one edge each, to distinct children.
+    fn remove_constant_nodes(self, upper_levels: &mut [Self]) -> Self {
+        let label = self.edges.first().map(|&edge| split_edge(edge).0);
+        let Some(label) =
+            label.filter(|&it| self.edges.iter().all(|&edge| split_edge(edge).0 == it))
+        else {
+            return self;
+        };
+        let parent = upper_levels.iter_mut().rfind(|it| it.constant.is_none());
+        for edge in parent.into_iter().flat_map(|it| &mut it.edges) {
+            *edge = create_edge(
+                split_edge(*edge).0,
+                self.edges[*edge as u32 as usize] as u32,
+            );
+        }
+        Self::create_constant(self.fields, label)
     }
 }
 
 /// Cloning shares the levels.
 #[derive(Clone)]
 pub struct Diagram {
-    pub fields: Vec<u32>,
     pub levels: Vec<Arc<Level>>,
 }
 
 impl Diagram {
-    /// Copies the non-empty sets `roots`, which begin at `first_layer`.
-    pub fn new(tables: &Tables, roots: &[SetId], first_layer: usize) -> Self {
-        let (mut nodes, mut levels) = (roots.to_vec(), Vec::new());
-        nodes.sort_unstable();
-        nodes.dedup();
-        let layers = &tables.plan.layers[first_layer..];
-        for fields in layers {
-            let (mut level, mut indexes) = (Level::default(), FxHashMap::default());
+    /// Copies the non-empty set `root`, which begins at the top layer, with one level per layer.
+    pub fn new(tables: &Tables, root: SetId) -> Self {
+        let (mut nodes, mut levels) = (vec![root], Vec::new());
+        for fields in &tables.plan.layers {
+            let (mut level, mut indexes) = (Level::new(fields.clone(), 0), FxHashMap::default());
             for node in std::mem::take(&mut nodes) {
                 for (label, child) in tables.nodes.get_edges(node) {
                     let index = *indexes.entry(child).or_insert_with(|| {
@@ -135,70 +235,95 @@ impl Diagram {
                     });
                     level.edges.push(create_edge(label, index));
                 }
-                level.ends.push(level.edges.len() as u32);
-            }
-            for &field in &fields[..fields.len() - 1] {
-                let upper;
-                [upper, level] = level.split_codes(tables.memos.terms.get_position(field).mask);
-                levels.push(Arc::new(upper));
+                level.finish_node();
             }
             levels.push(Arc::new(level));
         }
-        Self {
-            fields: layers.concat(),
-            levels,
+        Self { levels }
+    }
+
+    /// Returns the set in the space of `scope`, whose layers are the levels.
+    pub fn create_set(&self, scope: &mut Scope) -> SetResult {
+        let mut sets = vec![SetId::UNIT];
+        for level in self.levels.iter().rev() {
+            let create_node = |node: usize| {
+                let start = scope.begin_node();
+                match level.constant {
+                    Some(label) => scope.push_edge(label, sets[node]),
+                    None => (level.get_edges(node as u32).iter().copied().map(split_edge))
+                        .for_each(|(label, child)| scope.push_edge(label, sets[child as usize])),
+                }
+                scope.finish_node(start)
+            };
+            let node_count = level.constant.map_or(level.count_nodes(), |_| sets.len());
+            sets = (0..node_count).map(create_node).collect::<SetResult<_>>()?;
         }
+        Ok(sets[0])
     }
 
-    /// Exchanges the fields at `position` and below it.
-    pub fn exchange_fields(&mut self, position: usize) {
-        let [upper, lower] = self.levels[position].exchange_fields(&self.levels[position + 1]);
-        (self.levels[position], self.levels[position + 1]) = (upper.into(), lower.into());
-        self.fields.swap(position, position + 1);
+    pub fn count_edges(&self) -> usize {
+        self.levels.iter().map(|level| level.count_edges()).sum()
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+    pub fn list_layers(&self) -> Vec<Vec<u32>> {
+        Vec::from_iter(self.levels.iter().map(|level| level.fields.clone()))
+    }
 
-    /// Returns the diagram of the four states in which fields 2 and 3 are copies of fields 0 and 1.
-    fn create_copy_diagram() -> Diagram {
-        let labels = [0b0000, 0b0101, 0b1010, 0b1111];
-        let mut level = Level {
-            ends: vec![4],
-            edges: labels.map(|label| create_edge(label, 0)).into(),
-        };
+    /// Returns the diagram with one level per field.
+    pub fn split_levels(&self, model: &SymbolicModel) -> Self {
         let mut levels = Vec::new();
-        for field in 0..3 {
-            let upper;
-            [upper, level] = level.split_codes(1 << field);
-            levels.push(Arc::new(upper));
+        for level in &self.levels {
+            let mut level = Level::clone(level);
+            while let [field, _, ..] = level.fields[..] {
+                let upper;
+                [upper, level] = level.split_first_field(model.fields[field as usize].width);
+                levels.push(upper);
+            }
+            let level = level.remove_constant_nodes(&mut levels);
+            levels.push(level);
         }
-        levels.push(Arc::new(level));
-        Diagram {
-            fields: vec![0, 1, 2, 3],
-            levels,
+        Self {
+            levels: levels.into_iter().map(Arc::new).collect(),
         }
     }
 
-    #[test]
-    fn an_exchange_keeps_the_states_and_shares_equal_nodes() {
-        let measure_diagram = |diagram: &Diagram| {
-            let levels = diagram.levels.iter();
-            let counts =
-                (levels.clone().rev()).fold(vec![1.0], |counts, level| level.count_paths(&counts));
-            (
-                counts[0],
-                Vec::from_iter(levels.map(|level| level.count_nodes())),
-            )
+    /// Merges levels of one field each into `layers`, which have the same order.
+    pub fn merge_levels(&self, model: &SymbolicModel, layers: &[Vec<u32>]) -> Self {
+        let mut levels = self.levels.iter();
+        let merge_layer = |layer: &Vec<u32>| {
+            let parts = Vec::from_iter(levels.by_ref().take(layer.len()).cloned());
+            let merged = parts.into_iter().rev().reduce(|lower, upper| {
+                let width = model.fields[upper.fields[0] as usize].width;
+                upper.merge_level(width, &lower).into()
+            });
+            merged.expect("a layer has a field")
         };
-        let mut diagram = create_copy_diagram();
-        assert_eq!(measure_diagram(&diagram), (4.0, vec![1, 2, 4, 2]));
-        diagram.exchange_fields(1);
-        assert_eq!(diagram.fields, [0, 2, 1, 3]);
-        assert_eq!(measure_diagram(&diagram), (4.0, vec![1, 2, 1, 2]));
-        diagram.exchange_fields(1);
-        assert_eq!(measure_diagram(&diagram), (4.0, vec![1, 2, 4, 2]));
+        Self {
+            levels: layers.iter().map(merge_layer).collect(),
+        }
+    }
+
+    /// Exchanges the levels at `position` and below it, unless more than `max_path_count` paths lead through them.
+    pub fn exchange_levels(&mut self, position: usize, max_path_count: usize) -> bool {
+        let (upper, lower) = (&self.levels[position], &self.levels[position + 1]);
+        if upper.constant.is_some() || lower.constant.is_some() {
+            self.levels.swap(position, position + 1);
+            return true;
+        }
+        let path_count = upper.count_pair_paths(lower);
+        if path_count > max_path_count {
+            return false;
+        }
+        let fields = [lower, upper].map(|level| level.fields.clone());
+        let [upper, lower] = upper.create_pair(fields, path_count, |edges, paths| {
+            for (label, middle) in edges.iter().copied().map(split_edge) {
+                let edges = lower.get_edges(middle).iter().copied().map(split_edge);
+                paths.extend(
+                    edges.map(|(lower_label, child)| (lower_label, create_edge(label, child))),
+                );
+            }
+        });
+        (self.levels[position], self.levels[position + 1]) = (upper.into(), lower.into());
+        true
     }
 }

@@ -9,15 +9,18 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 
+use super::diagram::Diagram;
 use super::key::{KeyStep, rank_fields};
-use crate::operations::Scope;
-use crate::operations::cores::{Labels, read_labels};
+use crate::operations::Tables;
+use crate::operations::cores::{join_cores, read_labels};
 use crate::{SetContext, SetId, SetResult, SetSpace};
 
 /// A closure is cut short after this much work, and goes on after the other cores.
 const MAX_CLOSURE_WORK: u64 = 200_000;
-/// A visit of a core that takes more work than this ends the probe.
-const MAX_VISIT_WORK: u64 = 5 * MAX_CLOSURE_WORK;
+/// In a cut closure the upper layers hardly vary, which misleads sifting. So a dive cuts only this many.
+const MIN_DIVE_CLOSURE_COUNT: u64 = 3;
+/// A visit of a core that takes this many times the work of its closure ends the probe.
+const MAX_VISIT_FACTOR: u64 = 5;
 /// The work of a visit besides its operations on sets.
 const VISIT_WORK: u64 = 40;
 /// The rate of a model that suits sets grows by more than this when the work of its probe doubles.
@@ -62,14 +65,40 @@ impl Probe {
 
     /// Searches until the probe has done `work` in all, is complete, or reaches a limit.
     pub fn search_states(&mut self, work: u64) {
+        self.visit_cores(work, MAX_CLOSURE_WORK, |_| 0);
+    }
+
+    /// The same, but it prefers a core that the last one has queued, and so reaches late states early.
+    pub fn dive_through_cores(&mut self, work: u64, random: &mut fastrand::Rng) {
+        let mut old_length = 0;
+        self.visit_cores(
+            work,
+            MAX_CLOSURE_WORK.max(work / MIN_DIVE_CLOSURE_COUNT),
+            |length| {
+                let start = if length > old_length { old_length } else { 0 };
+                old_length = length - 1;
+                random.usize(start..length)
+            },
+        );
+    }
+
+    /// `select_index` gets the length of the queue, and returns the index of the next core.
+    fn visit_cores(
+        &mut self,
+        work: u64,
+        max_closure_work: u64,
+        mut select_index: impl FnMut(usize) -> usize,
+    ) {
         let start = Instant::now();
         while !self.has_failed
             && self.get_work() < work
-            && let Some(core) = self.queue.pop_front()
+            && !self.queue.is_empty()
+            && let Some(core) = self.queue.remove(select_index(self.queue.len()))
         {
             self.visit_count += 1;
-            self.context.limit_work(Some(MAX_VISIT_WORK));
-            self.has_failed = self.visit_core(core).is_err();
+            self.context
+                .limit_work(Some(MAX_VISIT_FACTOR * max_closure_work));
+            self.has_failed = self.visit_core(core, max_closure_work).is_err();
         }
         self.context.limit_work(None);
         // Most of the learning comes early, and the search does not repeat it.
@@ -111,13 +140,13 @@ impl Probe {
         Ok(())
     }
 
-    fn visit_core(&mut self, core: Vec<u64>) -> SetResult<()> {
+    fn visit_core(&mut self, core: Vec<u64>, max_closure_work: u64) -> SetResult<()> {
         let (context, entry) = (
             &mut self.context,
             self.cores.entry(core.clone()).or_default(),
         );
         let union = context.unite(entry.visited, std::mem::take(&mut entry.arrivals))?;
-        let (closed, is_closed) = context.close_set_partly(&core, union, MAX_CLOSURE_WORK)?;
+        let (closed, is_closed) = context.close_set_partly(&core, union, max_closure_work)?;
         let new = context.subtract(closed, std::mem::replace(&mut entry.visited, closed))?;
         self.state_count = self.state_count.saturating_add(context.count_states(new)?);
         let mut successors = Vec::new();
@@ -130,31 +159,25 @@ impl Probe {
 
     /// Returns [the steps of a key](rank_fields) for the states that the probe has found.
     pub fn rank_key_fields(&mut self, min_share: f64) -> Vec<KeyStep> {
-        let steps = self.context.run_operation(|scope, _| {
-            let entries = self
-                .cores
-                .iter()
-                .map(|(core, entry)| (read_labels(scope, core), entry.visited));
-            let mut entries = Vec::from_iter(entries);
-            entries.sort_unstable();
-            let root = create_diagram(scope, &entries, 0)?;
-            Ok(rank_fields(scope.tables, root, min_share))
-        });
+        let steps = self.inspect_states(|tables, root| rank_fields(tables, root, min_share));
         steps.unwrap_or_default()
     }
-}
 
-/// Returns the node of `layer` for sorted `entries`, whose labels above it are equal.
-fn create_diagram(scope: &mut Scope, entries: &[(Labels, SetId)], layer: usize) -> SetResult {
-    if let [(labels, set)] = entries
-        && layer == labels.len()
-    {
-        return Ok(*set);
+    /// Returns the states that the probe has found, if there are any.
+    pub fn copy_diagram(&mut self) -> Option<Diagram> {
+        self.inspect_states(Diagram::new)
     }
-    let start = scope.begin_node();
-    for entries in entries.chunk_by(|left, right| left.0[layer] == right.0[layer]) {
-        let child = create_diagram(scope, entries, layer + 1)?;
-        scope.push_edge(entries[0].0[layer], child);
+
+    /// Calls `inspect` with the set of all found states, which begins at the top layer.
+    fn inspect_states<T>(&mut self, inspect: impl FnOnce(&Tables, SetId) -> T) -> Option<T> {
+        let result = self.context.run_operation(|scope, _| {
+            let entries =
+                (self.cores.iter()).map(|(core, entry)| (read_labels(scope, core), entry.visited));
+            let mut entries = Vec::from_iter(entries);
+            entries.sort_unstable();
+            let root = join_cores(scope, &entries, 0)?;
+            Ok((!root.is_empty()).then(|| inspect(scope.tables, root)))
+        });
+        result.ok()?
     }
-    scope.finish_node(start)
 }

@@ -15,10 +15,8 @@ use rustc_hash::FxHashSet;
 use super::affinity::Affinities;
 use super::candidates::Generator;
 use super::core_split::split_core;
-use super::path::create_path;
 use super::plan_search::search_plans;
 use super::probe::Probe;
-use super::refinement::{Candidate, CoreSamples};
 use super::sample::Sample;
 use super::trial::{Measurement, Submodel, TrialSetup, WORK_PER_SECOND, find_best_rate};
 use crate::{Plan, SetSpace, SymbolicModel};
@@ -32,34 +30,24 @@ const MIN_SUBMODEL_COUNT: usize = 3;
 const BYTES_PER_WORK: u64 = 12;
 /// The core of a probe is the prefix for this many threads. It spreads the probe over the top layers.
 pub const PROBE_THREAD_COUNT: usize = 2;
-const MIN_PATH_COUNT: f64 = 2.0;
-/// A path may take this many times the work of another submodel.
-const PATH_WORK_FACTOR: f64 = 3.0;
 const MAX_PROBE_COUNT: usize = 8;
 const LARGE_SUBMODEL_FACTOR: f64 = 3.0;
 /// The sizes of the submodels that precede a first plan search, relative to those of the plan search, each with
 /// the nominal rate below which no larger size is tried.
 const SCREENING_STAGES: [(f64, f64); 3] = [(0.3, 0.0), (1.0, 0.25e6), (3.0, 0.0)];
-const MAX_COMPARED_RATIO: u64 = 4;
-/// The shares of a refinement for one search of the core samples, and for one sifting.
-const CORE_SAMPLE_SHARE: f64 = 0.1;
-const SIFTING_SHARE: f64 = 0.15;
-/// With less work, a plan is fitted to a few cores, and is often worse on the others.
-const CORE_SAMPLE_WORK_RANGE: (u64, u64) = (2_000_000, 20_000_000);
-/// The memory of one thread for the least of that work.
-pub const MIN_REFINEMENT_BYTES: u64 = 2 * BYTES_PER_WORK * CORE_SAMPLE_WORK_RANGE.0;
 
 pub type Trials = Vec<(Submodel, Measurement)>;
 
 pub struct Round<'a> {
     pub setup: TrialSetup<'a>,
+    /// The model, with which probes learn. Trials use the version of `setup`.
+    pub first_version: &'a Arc<SymbolicModel>,
     description: &'a Description,
     start_states: Vec<Vec<u64>>,
     pub sample: Sample,
     affinities: Affinities,
     /// Per rule, the declaration of which it is an instance.
     declarations: Vec<u32>,
-    shared_seed: u64,
     random: fastrand::Rng,
 }
 
@@ -67,7 +55,8 @@ impl<'a> Round<'a> {
     /// Returns `None` for a model without a start state. `memory_limit` is that of all threads of
     /// the current pool.
     pub fn new(
-        (native, model): (&'a dyn Model, &'a Arc<SymbolicModel>),
+        native: &'a dyn Model,
+        [first_version, model]: [&'a Arc<SymbolicModel>; 2],
         seed: u64,
         memory_limit: u64,
         stop: &'a CancellationToken,
@@ -104,10 +93,10 @@ impl<'a> Round<'a> {
                         .declaration
                 })
                 .collect(),
+            first_version,
             description,
             start_states,
             sample,
-            shared_seed: seed,
             random,
         })
     }
@@ -144,26 +133,7 @@ impl<'a> Round<'a> {
             });
             (self.setup).create_submodel(plan, (&start_state, &rules), target_work)
         });
-        let path_count = if self.setup.key.is_empty() {
-            0
-        } else {
-            (MIN_PATH_COUNT * factor) as u64
-        };
-        let paths = (0..path_count).into_par_iter().filter_map(|index| {
-            let states = self
-                .sample
-                .get_walk(seed.wrapping_add(index))
-                .iter()
-                .map(|step| &step.0);
-            let path = create_path(self.setup.model, &self.setup.key, states);
-            path.first()?;
-            self.setup.create_path_submodel(
-                plan,
-                path,
-                (PATH_WORK_FACTOR * target_work as f64) as u64,
-            )
-        });
-        trials.chain(paths).collect()
+        trials.collect()
     }
 
     /// Returns the best rate of `plan` on submodels that are larger than those of a plan search of
@@ -230,92 +200,25 @@ impl<'a> Round<'a> {
     }
 
     pub fn create_probe(&self, order: &Plan) -> Probe {
-        let (model, stop) = (self.setup.model, self.setup.stop.clone());
-        let plan = split_core(model, order, &self.sample.states, PROBE_THREAD_COUNT);
+        let plan = split_core(
+            self.setup.model,
+            order,
+            &self.sample.states,
+            PROBE_THREAD_COUNT,
+        );
+        self.create_probe_with_core(&plan)
+    }
+
+    pub fn create_probe_with_core(&self, plan: &Plan) -> Probe {
+        let (model, stop) = (self.first_version, self.setup.stop.clone());
         let thread_count = rayon::current_num_threads();
         let memory_limit = self.setup.memory_limit * thread_count.div_ceil(MAX_PROBE_COUNT) as u64;
-        let space = SetSpace::new(Arc::clone(model), &plan, memory_limit, stop, 1);
+        let space = SetSpace::new(Arc::clone(model), plan, memory_limit, stop, 1);
         Probe::new(
             space,
             &plan.get_core_mask(self.description),
             &self.start_states,
         )
-    }
-
-    /// Returns how many times less work the second of `plans` needs on new submodels, which no
-    /// plan search has been fitted to. A submodel tends to show the flaws of the plan that it was made
-    /// for, so each plan gets its own.
-    pub fn compare_plans(&mut self, plans: [&Plan; 2], seconds: f64, thread_count: usize) -> f64 {
-        let [loss, gain] = [0, 1].map(|side| {
-            let trials = self.create_trials(plans[side], seconds, thread_count);
-            let ratios = trials.par_iter().map(|(submodel, reference)| {
-                let factor = if reference.is_cut_off {
-                    1
-                } else {
-                    MAX_COMPARED_RATIO
-                };
-                let work_limit = factor * reference.work;
-                let measurement = self.setup.run_trial(plans[1 - side], submodel, work_limit);
-                (measurement.map_or(work_limit, |other| other.work) as f64 / reference.work as f64)
-                    .ln()
-            });
-            ratios.sum::<f64>() / trials.len().max(1) as f64
-        });
-        let work_ratio = ((gain - loss) / 2.0).exp();
-        tracing::debug!(work_ratio, "compared a plan with the running one");
-        work_ratio
-    }
-
-    fn create_core_samples(&self, seed: u64) -> CoreSamples<'_> {
-        CoreSamples {
-            setup: &self.setup,
-            start_states: &self.start_states,
-            seed: self.shared_seed ^ seed,
-        }
-    }
-
-    fn compute_core_sample_work(&self, seconds: f64) -> u64 {
-        let work = (CORE_SAMPLE_SHARE * seconds * WORK_PER_SECOND) as u64;
-        (work.clamp(CORE_SAMPLE_WORK_RANGE.0, CORE_SAMPLE_WORK_RANGE.1))
-            .min(self.setup.memory_limit / BYTES_PER_WORK / 2)
-    }
-
-    /// Refines the best of `plans` for about `seconds`, with the key of the round.
-    pub fn refine_plan(&self, plans: [&Plan; 2], member_seed: u64, seconds: f64) -> Option<Plan> {
-        let (start, core_samples) = (Instant::now(), self.create_core_samples(0));
-        let work = self.compute_core_sample_work(seconds);
-        let candidates = plans
-            .par_iter()
-            .map(|plan| core_samples.measure_plan(plan, work));
-        let candidates: Vec<_> = candidates.collect();
-        let first = candidates[0].as_ref()?;
-        let get_ratio = |candidate: &&Candidate| candidate.compute_work_ratio(first);
-        let initial = (candidates.iter().flatten())
-            .max_by(|left, right| get_ratio(left).total_cmp(&get_ratio(right)))?;
-        let sifting_time = Duration::from_secs_f64(SIFTING_SHARE * seconds);
-        let deadline = start
-            + Duration::from_secs_f64((1.0 - SIFTING_SHARE - 2.0 * CORE_SAMPLE_SHARE) * seconds);
-        let generator = self.create_generator(member_seed + 1);
-        let best_plan =
-            core_samples.refine_plan(initial.clone(), &generator, (sifting_time, deadline));
-        Some(best_plan.plan)
-    }
-
-    /// Returns how many times less work the second of `plans` needs on core samples that no refinement of
-    /// `seconds` has been fitted to.
-    pub fn compare_on_core_samples(&self, plans: [&Plan; 2], seconds: f64) -> Option<f64> {
-        let (core_samples, work) = (
-            self.create_core_samples(1),
-            self.compute_core_sample_work(2.0 * seconds),
-        );
-        let measure_plan = |index: usize| core_samples.measure_plan(plans[index], work);
-        let (first, second) = rayon::join(|| measure_plan(0), || measure_plan(1));
-        let work_ratio = second?.estimate_work_ratio(&first?);
-        tracing::debug!(
-            work_ratio,
-            "compared a plan with the running one on core samples"
-        );
-        Some(work_ratio)
     }
 
     /// Returns the best plan found by `deadline`, how many times less work than `plan` it needs, and

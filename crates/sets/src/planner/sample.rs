@@ -102,11 +102,6 @@ impl Sample {
         sample
     }
 
-    /// Returns the walk with `index`, modulo their number.
-    pub fn get_walk(&self, index: u64) -> &[WalkStep] {
-        &self.walks[(index % self.walks.len() as u64) as usize]
-    }
-
     /// Iterates over the steps of all walks from a random one on. With `is_late`, it may skip up to
     /// half of that walk.
     pub fn iterate_steps(

@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use fleetcheck_model::CancellationToken;
 
-use super::path::search_path;
 use crate::operations::action::{apply_action, create_set};
 use crate::operations::counting::count_states;
 use crate::operations::events::get_subset_events;
@@ -32,13 +31,9 @@ pub struct TrialSetup<'a> {
     pub key: Vec<u32>,
 }
 
-pub enum Submodel {
-    Rules {
-        start_state: Vec<u64>,
-        rules: Vec<usize>,
-    },
-    /// See [`super::path`].
-    Path(Vec<Vec<u64>>),
+pub struct Submodel {
+    start_state: Vec<u64>,
+    rules: Vec<usize>,
 }
 
 /// What the search of a submodel took.
@@ -58,7 +53,7 @@ pub fn find_best_rate<'a>(measurements: impl IntoIterator<Item = &'a Measurement
 
 impl TrialSetup<'_> {
     /// Calls `search` on new sets under `plan` with the key.
-    pub fn run_search<T>(
+    fn run_search<T>(
         &self,
         plan: &Plan,
         work_limit: u64,
@@ -79,12 +74,9 @@ impl TrialSetup<'_> {
         submodel: &Submodel,
         work_limit: u64,
     ) -> Option<Measurement> {
-        let (work, state_count) = self.run_search(plan, work_limit, |scope| match submodel {
-            Submodel::Rules { start_state, rules } => self.search_rules(scope, start_state, rules),
-            Submodel::Path(path) => {
-                search_path(scope, path, &mut 0).map(|()| (scope.local.get_work(), 0))
-            }
-        })?;
+        let search =
+            |scope: &mut Scope| self.search_rules(scope, &submodel.start_state, &submodel.rules);
+        let (work, state_count) = self.run_search(plan, work_limit, search)?;
         Some(Measurement {
             work: work.max(1),
             rate: state_count as f64 / work.max(1) as f64 * WORK_PER_SECOND,
@@ -112,23 +104,6 @@ impl TrialSetup<'_> {
         Ok((work, count_states(scope, TermId::TRUE, states, 0)?))
     }
 
-    /// Returns as much of `path` as takes at most `max_work` under `plan`.
-    pub fn create_path_submodel(
-        &self,
-        plan: &Plan,
-        mut path: Vec<Vec<u64>>,
-        max_work: u64,
-    ) -> Option<(Submodel, Measurement)> {
-        let mut core_count = 0;
-        self.run_search(plan, max_work, |scope| {
-            search_path(scope, &path, &mut core_count)
-        });
-        path.truncate(core_count);
-        let submodel = (core_count > 0).then_some(Submodel::Path(path))?;
-        let measurement = self.run_trial(plan, &submodel, 2 * max_work)?;
-        Some((submodel, measurement))
-    }
-
     /// Returns a submodel with as many of the first `rules` as take about `target_work` under `plan`.
     ///
     /// If one rule makes the work jump past that, it is included, because it may show a flaw of `plan`.
@@ -138,7 +113,7 @@ impl TrialSetup<'_> {
         (start_state, rules): (&[u64], &[usize]),
         target_work: u64,
     ) -> Option<(Submodel, Measurement)> {
-        let create_prefix = |rule_count: usize| Submodel::Rules {
+        let create_prefix = |rule_count: usize| Submodel {
             start_state: start_state.to_vec(),
             rules: rules[..rule_count].to_vec(),
         };

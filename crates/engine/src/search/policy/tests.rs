@@ -168,6 +168,7 @@ fn the_space_follows_observed_progress() {
         ("sets that accelerate", observe_sets(64.0, 1.0, [1e5, 1e6]), Continue),
         ("a long closure with a slow probe", overran, ReturnToFlat),
         ("a long closure with a fast probe", Observation { probe_rate: 1e9, ..overran }, Continue),
+        ("the same on one machine, which tunes its plan", Observation { probe_rate: 1e9, fleet: planned.fleet, ..overran }, PLAN),
         ("fast sets that still grow", Observation { last_level_share: 0.5, ..fast }, PLAN),
         ("a key whose rounds grow", Observation { entry_growth: 2.0, ..keyed }, PLAN),
         ("a young one on a fleet", Observation { has_key: true, entry_growth: 5.0, ..observe_sets(64.0, 1.0, [1e9, 1e10]) }, Continue),
@@ -207,4 +208,32 @@ fn planning_takes_at_most_a_tenth_of_a_long_run() {
         assert!(observation.planning_seconds <= run_seconds.max(5.0) / 10.0);
     }
     assert!(observation.planning_seconds > 10.0);
+}
+
+/// Returns the time that a growing search on sets spends on tuning and on abandoned plans, until one plan has run for `seconds`.
+fn compute_tuning_loss(seconds: f64, has_succeeded: bool) -> f64 {
+    let mut observation = Observation {
+        last_level_share: 0.5,
+        ..observe_sets(1.0, 0.0, [1e9, 1e12])
+    };
+    let mut loss = 0.0;
+    while observation.current.seconds < seconds {
+        observation.current.seconds += 0.1;
+        if let Plan(task) = select_space(&observation) {
+            (observation.tuning).record_round(observation.current.seconds, has_succeeded);
+            loss += task.seconds;
+            if has_succeeded {
+                loss += std::mem::take(&mut observation.current.seconds);
+            }
+        }
+    }
+    loss
+}
+
+#[test]
+fn tuning_takes_a_falling_share_of_a_search_and_its_restarts_end() {
+    for (seconds, max_share) in [(5.0, 0.2), (50.0, 0.1), (5000.0, 0.02)] {
+        assert!((0.1..max_share * seconds).contains(&compute_tuning_loss(seconds, false)));
+        assert!(compute_tuning_loss(seconds, true) < 4.5 * seconds);
+    }
 }

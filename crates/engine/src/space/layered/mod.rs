@@ -61,15 +61,12 @@ impl LayeredSpace {
         thread_count: usize,
     ) -> Self {
         let stop = compiled.stop.clone();
+        let sets = SetSpace::new(Arc::clone(model), plan, memory_limit, stop, thread_count);
+        let sets = Arc::new(sets);
+        *compiled.running_sets.lock() = Arc::downgrade(&sets);
         Self {
             compiled: Arc::clone(compiled),
-            sets: Arc::new(SetSpace::new(
-                Arc::clone(model),
-                plan,
-                memory_limit,
-                stop,
-                thread_count,
-            )),
+            sets,
             lease: Arc::clone(lease),
             core_mask: plan.get_core_mask(compiled.get_description()),
             order,

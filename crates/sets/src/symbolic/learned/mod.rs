@@ -277,6 +277,15 @@ impl SymbolicModel {
         (self.rank_checksum.as_ref()).map_or(0, |it| convert_to_rank(it.compute_exponent(state)))
     }
 
+    /// Returns the latest version of a learned model, which learns nothing itself, or else this one.
+    pub(crate) fn get_latest_version(self: &Arc<Self>) -> Arc<Self> {
+        let latest = self
+            .learning
+            .as_ref()
+            .and_then(Learning::get_latest_version);
+        latest.unwrap_or_else(|| Arc::clone(self))
+    }
+
     pub(crate) fn get_version_number(&self) -> u32 {
         self.version.as_ref().map_or(0, |version| version.number)
     }

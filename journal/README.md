@@ -40,6 +40,9 @@ The third fix to one mechanism starts with a review of its design note.
 | [Sets of states](design/set-search.md) | Explicit cores over shared decision diagrams |
 | [Planner](design/planner.md) | Trial searches choose the order of the fields |
 | [Set keys](design/set-keys.md) | Fields that no cycle changes divide a search on sets |
+| [Plan tuning](design/plan-tuning.md) | A young search sifts its own closures, and restarts under a clearly better plan |
+| [Run hints](design/run-hints.md) | A run starts from the plan and the learned states of the last one |
+| [Growing limits](design/growing-limits.md) | Overflow searches and trees get more as a run ages, and an interrupted level keeps its closures |
 | [Space policy](design/space-policy.md) | One pure function chooses flat or sets, and the width |
 | [Learned relations](design/learned-relations.md) | TLA+ reaches sets through the decision trees of its evaluator |
 | [Factored trees](design/factored-trees.md) | Each assignment has a subtree of its own, and a witness is tested only on the trees that lack it |

@@ -57,6 +57,8 @@ machine, `three-updates` then took 8.1 s, 13.2 s and twice over 15 s, against 8.
 
 ## Refining an order
 
+[Tuning](plan-tuning.md) has replaced this, and the paths above.
+
 [Sifting](planner.md) had failed on a partial diagram. A key gives a better one: a *descent* closes one core after another from a start state, and reaches late states
 at once. Fields are sifted on a copy of those sets with one level per field, where an exchange needs no reference counts. Layers are then cut by their real
 nodes and edges. The table has the geometric mean of the total work of five first plans, in millions, on one thread. `fifo` was cut off at 200 for two plans, and `three-updates` at 700.

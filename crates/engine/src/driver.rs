@@ -181,7 +181,7 @@ impl Driver {
         }
         self.planner.update_screening(&self.search, self.member)?;
         if matches!(self.search.step, RoundStep::Audit) {
-            self.planner.remember_plan(&self.strategy);
+            self.planner.remember_plan(&self.search)?;
         }
         let executor = match &mut self.executor {
             Some(executor) => executor,

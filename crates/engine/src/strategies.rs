@@ -23,6 +23,7 @@ pub struct Strategies {
     capacity: Capacity,
     set_thread_count: u64,
     storage: Storage,
+    plan_directory: Option<std::path::PathBuf>,
 }
 
 impl Strategies {
@@ -39,6 +40,7 @@ impl Strategies {
                 None => resources.thread_count as u64,
             },
             storage: storage.clone(),
+            plan_directory: resources.plan_directory.clone(),
         }
     }
 
@@ -62,6 +64,9 @@ impl Strategies {
             .ok_or_else(|| {
                 EngineError::Internal("the agreed plan does not fit the model".into())
             })?;
+        if let Some(directory) = &self.plan_directory {
+            fleetcheck_sets::learn_remembered_states(directory, &model, &compiled.stop);
+        }
         tracing::debug!(?plan, "starting a layered search");
         let share = match plan.has_key() {
             true => memory_shares::SETS_WITH_KEY,

@@ -127,6 +127,17 @@ pub trait Learner: Send {
     /// Learns descendants of the states that have taught something, which saves later calls.
     fn explore_states(&mut self, stop: &CancellationToken) -> Result<(), LearningError>;
 
+    /// Returns the concatenated states on which a tree has grown, or as many as a later run can use.
+    fn list_learned_states(&self) -> Vec<u64> {
+        Vec::new()
+    }
+
+    /// Extends the trees on concatenated `states` that may be unreachable. That reveals no failure and no remark.
+    fn learn_hypothetical_states(&mut self, _states: &[u64], _stop: &CancellationToken) {}
+
+    /// Forgets all trees.
+    fn discard_trees(&mut self) {}
+
     /// Also evaluates the rules on other combinations of the codes that have occurred. That is slow,
     /// but saves later calls. The trees may lose what they knew.
     fn complete_trees(&mut self) {}

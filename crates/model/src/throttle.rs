@@ -55,6 +55,17 @@ impl Throttle {
         (account.unwrap_or_else(PoisonError::into_inner)).resumption_time = Some(Instant::now());
     }
 
+    /// Makes the running step count `factor` times, and then calls [`Self::wait_for_budget`].
+    pub fn charge_step(&self, factor: u32) {
+        let mut account = self.lock_account();
+        let step_time = account
+            .resumption_time
+            .map_or(Duration::ZERO, |it| it.elapsed());
+        account.spent_time += step_time * (factor - 1);
+        drop(account);
+        self.wait_for_budget();
+    }
+
     /// Ends the last step.
     pub fn mark_finished(&self) {
         let mut account = self.lock_account();

@@ -76,11 +76,6 @@ impl Plan {
         }
     }
 
-    /// Returns the fields of the core, if that is a key.
-    pub(crate) fn list_key_fields(&self) -> Vec<u32> {
-        self.layers[..self.core_layer_count * usize::from(self.has_key)].concat()
-    }
-
     pub fn has_key(&self) -> bool {
         self.has_key
     }

@@ -6,8 +6,8 @@ use fleetcheck_codegen::compile_program;
 use fleetcheck_model::{CancellationToken, Model};
 use fleetcheck_murphi::{LowerOptions, lower_model, parse_model};
 use fleetcheck_sets::{
-    Plan, PlanRequest, Planner, PlannerOptions, Purpose, SetDecoder, SetEncoder, SetError,
-    SetSpace, SymbolicModel,
+    ClosureSample, Plan, PlanRecord, PlanRequest, Planner, PlannerOptions, Purpose, SetDecoder,
+    SetEncoder, SetError, SetSpace, SymbolicModel,
 };
 
 fn compile_text(text: &str) -> (Arc<dyn Model>, Arc<SymbolicModel>) {
@@ -92,25 +92,96 @@ fn a_screened_plan_gets_a_key_and_keeps_its_rates() {
     assert!(improved.trial_rate >= screened.trial_rate && screened.trial_rate >= 1.0);
 }
 
+/// Closes the start state under `plan`, whose core no step changes. Returns the work, and a sample.
+fn close_start_state(
+    native: &dyn Model,
+    model: &Arc<SymbolicModel>,
+    plan: &Plan,
+) -> (u64, Option<ClosureSample>) {
+    let space = Arc::new(SetSpace::new(
+        model.clone(),
+        plan,
+        1 << 30,
+        CancellationToken::default(),
+        1,
+    ));
+    let (context, mut state) = (
+        &mut space.create_context(),
+        vec![0; native.get_description().word_count],
+    );
+    native.run_start_state(0, &mut state, &mut []);
+    let start = context.create_singleton(&state).unwrap();
+    let mask = plan.get_core_mask(native.get_description());
+    let core = Vec::from_iter(state.iter().zip(mask).map(|(word, mask)| word & mask));
+    let closed = context.close_set(&core, start).unwrap();
+    assert_eq!(context.count_states(closed), Ok(10_u128.pow(6)));
+    (
+        context.get_work(),
+        ClosureSample::new(context, plan, 1.0, 0),
+    )
+}
+
 #[test]
-fn a_running_plan_is_replaced_only_for_the_required_gain_and_keeps_its_key() {
-    let (planner, model) = create_planner(include_str!("../../../models/outbox.m"), None);
-    let first = planner.propose_plan(&create_request(0.0), &Arc::default());
-    let incumbent = first.unwrap().plan;
-    let replace_plan = |min_work_ratio| {
+fn a_bad_plan_is_replaced_only_for_the_required_gain_and_keeps_its_key() {
+    let text = "var key: boolean; counters, backups: array [0 .. 5] of 0 .. 3;
+        startstate begin key := false; clear counters; clear backups; end;
+        ruleset i: 0 .. 5 do
+          rule counters[i] < 3 ==> begin counters[i] := counters[i] + 1; end;
+          rule begin backups[i] := counters[i]; end;
+        end;";
+    let (native, model) = compile_text(text);
+    let planner = Planner::new(native.clone(), model.clone(), PlannerOptions::default());
+    let layers = Vec::from_iter((0..13_u32).map(|field| vec![field]));
+    let incumbent: Plan =
+        postcard::from_bytes(&postcard::to_stdvec(&(layers, 1_usize, true)).unwrap()).unwrap();
+    let (old_work, sample) = close_start_state(&*native, &model, &incumbent);
+    assert!(sample.is_some());
+    let replace_plan = |sample, min_work_ratio| {
         let request = PlanRequest {
             purpose: Purpose::ReplacePlan(incumbent.clone()),
+            seconds: 1.0,
             min_work_ratio,
+            sample,
             ..create_request(0.0)
         };
         planner.propose_plan(&request, &Arc::default())
     };
-    assert!(replace_plan(1e9).is_none());
-    let plan = replace_plan(0.0).unwrap().plan;
-    let (native, _) = compile_text(include_str!("../../../models/outbox.m"));
-    let get_mask = |plan: &Plan| plan.get_core_mask(native.get_description());
-    assert!(plan.is_valid(&model) && plan.has_key());
-    assert_eq!(get_mask(&plan), get_mask(&incumbent));
+    assert!(replace_plan(sample.clone(), 1e9).is_none());
+    for sample in [sample, None] {
+        let plan = replace_plan(sample, 2.0).unwrap().plan;
+        let get_mask = |plan: &Plan| plan.get_core_mask(native.get_description());
+        assert!(plan.is_valid(&model) && plan.has_key());
+        assert_eq!(get_mask(&plan), get_mask(&incumbent));
+        assert!(10 * close_start_state(&*native, &model, &plan).0 < old_work);
+    }
+}
+
+#[test]
+fn a_remembered_plan_is_proposed_once_if_its_rate_and_threads_suffice() {
+    let (directory, text) = (tempfile::tempdir().unwrap(), create_backup_model(""));
+    let (planner, model) = create_planner(&text, Some(directory.path()));
+    let record = PlanRecord {
+        state_count: 1 << 40,
+        elapsed_micros: 7,
+        thread_count: 64,
+    };
+    planner.remember_plan(&Plan::create_random(&model, 1), record);
+    let is_remembered = |planner: &Planner, request| {
+        (planner.propose_plan(&request, &Arc::default()))
+            .is_some_and(|it| it.remembered_micros == 7)
+    };
+    let (planner, _) = create_planner(&text, Some(directory.path()));
+    let large_request = PlanRequest {
+        key_thread_count: Some(256),
+        ..create_request(0.0)
+    };
+    assert!(
+        !is_remembered(&planner, large_request) && !is_remembered(&planner, create_request(1e30))
+    );
+    assert!(
+        is_remembered(&planner, create_request(1e9))
+            && !is_remembered(&planner, create_request(1e9))
+    );
 }
 
 #[test]
@@ -139,7 +210,7 @@ fn a_remembered_plan_outlasts_an_edit_and_a_damaged_file() {
     for seed in 0..4 {
         let (planner, model) = create_planner(&text.replace("EXTRA", ""), Some(directory.path()));
         let remembered = Plan::create_random(&model, seed);
-        planner.remember_plan(&remembered);
+        planner.remember_plan(&remembered, PlanRecord::default());
 
         let (planner, model) = create_planner(
             &text.replace("EXTRA", "e: boolean;"),

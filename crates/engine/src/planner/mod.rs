@@ -7,7 +7,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use fleetcheck_model::{CancellationToken, memory_shares};
-use fleetcheck_sets::{ClosureSample, Plan, PlanRequest, Planner, PlannerOptions, Purpose};
+use fleetcheck_sets::{
+    ClosureSample, Plan, PlanRecord, PlanRequest, Planner, PlannerOptions, Purpose,
+};
 
 use self::task::BackgroundTask;
 use crate::search::Search;
@@ -15,7 +17,7 @@ use crate::search::planning::{PlanReport, Proposal, decode_plan};
 use crate::search::step::RoundStep;
 use crate::space::CompiledProblem;
 use crate::store::memory::MemoryBudget;
-use crate::{EngineError, Resources, Strategy};
+use crate::{EngineError, Resources};
 
 const KEY_HEADROOM: usize = 2;
 /// A deeper search has a long counter, for which the analysis of cycles takes up to a second.
@@ -182,11 +184,30 @@ impl MemberPlanner {
         Ok(PlanReport::new(result.flatten(), start.elapsed()))
     }
 
-    /// Makes the plan of `strategy`, whose exploration has ended, a candidate for later runs.
-    pub fn remember_plan(&self, strategy: &Strategy) {
-        if let (Some(planner), Some(plan)) = (self.planner.get(), decode_plan(strategy)) {
-            planner.remember_plan(&plan);
+    /// Stores the plan of `search`, whose exploration has ended, and what this member has learned, for later runs.
+    pub fn remember_plan(&self, search: &Search) -> Result<(), EngineError> {
+        let ledger = &search.ledger;
+        let Some(plan) = decode_plan(&ledger.strategy).filter(|_| self.plan_directory.is_some())
+        else {
+            return Ok(());
+        };
+        let compiled = self.compiled.select_problem(&ledger.strategy)?;
+        if let Some(model) = compiled.get_symbolic_model()? {
+            let options = PlannerOptions {
+                plan_directory: self.plan_directory.clone(),
+            };
+            let native = Arc::clone(&compiled.problem.model);
+            let record = PlanRecord {
+                state_count: ledger.total.count,
+                elapsed_micros: ledger.elapsed_micros,
+                thread_count: count_key_threads(search),
+            };
+            (self
+                .planner
+                .get_or_init(|| Planner::new(native, model, options)))
+            .remember_plan(&plan, record);
         }
+        Ok(())
     }
 
     fn spawn_task(
@@ -247,11 +268,6 @@ impl MemberPlanner {
         let capacities = &search.balancer.capacities;
         let thread_counts = capacities.iter().map(|member| member.thread_count as usize);
         let total_thread_count = thread_counts.clone().sum::<usize>();
-        // Members differ in speed, and more may join. Smaller cores leave less garbage.
-        let key_thread_count = match capacities.len() > 1 || planning.shortage_count > 0 {
-            true => KEY_HEADROOM * total_thread_count,
-            false => total_thread_count,
-        };
         let is_screening = matches!(purpose, Purpose::Screening);
         let thread_count = match is_screening {
             true => self.thread_count.div_ceil(SCREENING_THREAD_DIVISOR),
@@ -282,13 +298,26 @@ impl MemberPlanner {
                 ),
             thread_count: ((free_bytes / FREE_BYTES_PER_THREAD) as usize).clamp(1, thread_count),
             is_deep,
-            key_thread_count: (!is_deep && !is_screening).then_some(key_thread_count),
+            key_thread_count: (!is_deep && !is_screening).then(|| count_key_threads(search)),
             is_full_width,
             prefix_thread_count: match is_full_width {
                 true => total_thread_count,
                 false => thread_counts.max().unwrap_or(1),
             },
         }
+    }
+}
+
+fn count_key_threads(search: &Search) -> usize {
+    let capacities = &search.balancer.capacities;
+    let thread_count: usize = capacities
+        .iter()
+        .map(|member| member.thread_count as usize)
+        .sum();
+    // Members differ in speed, and more may join. Smaller cores leave less garbage.
+    match capacities.len() > 1 || search.planning.shortage_count > 0 {
+        true => KEY_HEADROOM * thread_count,
+        false => thread_count,
     }
 }
 
@@ -305,6 +334,7 @@ fn encode_proposal(proposal: &fleetcheck_sets::Proposal) -> Proposal {
         trial_rate: proposal.trial_rate.ceil() as u128,
         total_state_count: proposal.total_state_count,
         plan: encode_plan(&proposal.plan),
+        remembered_micros: proposal.remembered_micros,
     }
 }
 
@@ -316,5 +346,6 @@ fn decode_proposal(proposal: &Proposal) -> Result<fleetcheck_sets::Proposal, Eng
         probe_rate: proposal.probe_rate as f64,
         trial_rate: proposal.trial_rate as f64,
         total_state_count: proposal.total_state_count,
+        remembered_micros: proposal.remembered_micros,
     })
 }

@@ -30,10 +30,9 @@ const POSTPONEMENT_FACTOR: f64 = 1.15;
 /// A level on sets is interrupted for a decision when a tuning is due, within these multiples of the time of the
 /// levels before it, and after at least the minimum. Its memos make the repetition cheap.
 const OVERRUN_FACTORS: (u64, u64) = (2, 6);
-const MIN_OVERRUN_MICROS: u64 = 1_000_000;
-/// A closure that has overrun is repeated after a search in level order for this part of its timeout.
-/// After further overruns of the same level, the search gets the whole timeout.
-const SHALLOW_SEARCH_DIVISOR: u32 = 4;
+const MIN_OVERRUN_MICROS: u64 = 600_000;
+/// A closure that has overrun is repeated after a search in level order for this part of its new timeout.
+const SHALLOW_SEARCH_DIVISOR: u32 = 6;
 
 /// The best plan of a member. The greatest proposal wins.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,6 +44,7 @@ pub struct Proposal {
     pub trial_rate: u128,
     pub total_state_count: Option<u128>,
     pub plan: Vec<u8>,
+    pub remembered_micros: u64,
 }
 
 impl Proposal {
@@ -128,7 +128,7 @@ pub struct PlanningSchedule {
     pub lag_count: u32,
     pub shortage_count: u32,
     needs_plan: bool,
-    /// The learned rules have outgrown their limits, so the run stays flat.
+    /// The learned rules have outgrown their limits, which grow with the age of the run.
     pub has_large_trees: bool,
     /// A search in closure order has met a violation, whose schedule is being sought.
     pub has_seen_violation: bool,
@@ -327,10 +327,7 @@ impl PlanningSchedule {
             .map_or(0, |it| it.min_state_count);
         let is_early = ledger.total.count < min_state_count && age < MIN_TRIAL_SECONDS
             || age < POSTPONEMENT_FACTOR * self.postponed_seconds;
-        if !problem.may_use_sets()
-            || self.has_large_trees
-            || is_early && self.is_trial_due(ledger, problem)
-        {
+        if !problem.may_use_sets() || is_early && self.is_trial_due(ledger, problem) {
             return Decision::Continue;
         }
         self.record_position(ledger, problem);
@@ -399,7 +396,9 @@ impl PlanningSchedule {
             .as_ref()
             .map_or(0.0, |_| self.probe_rate);
         self.probe_rate = previous_rate.max(proposal.as_ref()?.probe_rate as f64);
-        Some(proposal?.plan)
+        let proposal = proposal?;
+        (self.tuning).record_remembered_run(proposal.remembered_micros as f64 / 1e6);
+        Some(proposal.plan)
     }
 
     /// Returns the time after which a new level is interrupted, if a better plan could follow.
@@ -445,14 +444,11 @@ impl PlanningSchedule {
             let timeout = self.get_level_timeout(ledger, problem);
             ledger.elapsed_micros += timeout.unwrap_or_default().as_micros() as u64;
             self.strategy.has_overrun = true;
-            let level = ledger.get_level_count();
-            let is_repeated = self.strategy.last_overrun.is_some_and(|it| it.0 == level);
-            let divisor = if is_repeated {
-                1
-            } else {
-                SHALLOW_SEARCH_DIVISOR
-            };
-            self.strategy.last_overrun = timeout.map(|timeout| (level, timeout / divisor));
+            let (level, timeout) = (
+                ledger.get_level_count(),
+                self.get_level_timeout(ledger, problem),
+            );
+            self.strategy.last_overrun = timeout.map(|it| (level, it / SHALLOW_SEARCH_DIVISOR));
         }
         if let Interruption::CountOverflow | Interruption::ShallowViolation = interruption {
             self.has_seen_violation |= interruption == Interruption::ShallowViolation;
@@ -467,6 +463,7 @@ impl PlanningSchedule {
                 )));
             }
             self.has_large_trees = true;
+            self.lag_count += 1;
             *ledger = ledger.create_successor(None, SearchOrder::Levels);
             return Ok(());
         }

@@ -3,6 +3,8 @@
 //!
 //! States are orbits, and rates are states per second.
 
+use fleetcheck_sets::MAX_FLEET_GROWTH;
+
 use crate::Space;
 
 /// A search that ends sooner never plans.
@@ -28,8 +30,6 @@ const IDLENESS_EXPONENT: f64 = 0.25;
 /// A restart with a tuned plan must be expected to end this many times sooner.
 const RESTART_MARGIN: f64 = 1.1;
 const MAX_BUDGET_SECONDS: f64 = 40.0;
-/// A key is replaced if the run has this many times the threads for which it was chosen.
-const MAX_FLEET_GROWTH: f64 = 4.0;
 /// The age of a search grows by this factor between two planning rounds.
 const PLANNING_INTERVAL_FACTOR: f64 = 4.0;
 /// Up to this age a flat search has little to lose, and its rate does not show all threads yet.
@@ -119,6 +119,13 @@ pub struct TuningSchedule {
 }
 
 impl TuningSchedule {
+    /// Records that an earlier run has ended after `seconds` under the new plan.
+    pub fn record_remembered_run(&mut self, seconds: f64) {
+        self.min_age = self
+            .min_age
+            .max(RETUNING_FACTOR * seconds.min(MAX_BUDGET_SECONDS));
+    }
+
     /// Records a round in a search of `age`, which restarts if it `has_succeeded`.
     pub fn record_round(&mut self, age: f64, has_succeeded: bool) {
         (self.min_age, self.failure_count) = match has_succeeded {

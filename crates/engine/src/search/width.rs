@@ -30,7 +30,7 @@ const MIN_MEMBER_MICROS: u64 = 5_000;
 const BARRIER_MICROS: u64 = 2000;
 const BARRIER_MICROS_PER_MEMBER: u64 = 40;
 /// Sets leave their first member once they have run as long as this many barriers.
-const SET_BARRIER_COUNT: u64 = 4;
+const SET_BARRIER_COUNT: u64 = 40;
 /// Members repeat each other's work on sets, so all must have this many times the threads of the best.
 const MIN_SET_THREAD_RATIO: u64 = 3;
 /// The cost of moving a search.

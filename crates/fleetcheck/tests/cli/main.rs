@@ -52,6 +52,7 @@ mod replicated_log;
 mod resource_limits;
 mod result_details;
 mod resumption;
+mod run_hints;
 mod saved_runs;
 mod simulation;
 mod spaces;

@@ -14,6 +14,9 @@ use crate::{Predicate, RuleSelection, SetId, SetResult};
 
 /// The unknown states of a group are drawn until this many in a row teach nothing.
 const QUIET_WITNESS_COUNT: usize = 256;
+/// The result of a closure with this much work is kept until the next garbage collection, and so are this many first ones.
+const MIN_LONG_CLOSURE_WORK: u64 = 1 << 20;
+const MAX_SHORT_CLOSURE_COUNT: usize = 1 << 10;
 /// Converts the time of learning, so that the work limit of a probe covers it.
 const WORK_PER_SECOND: f64 = 5e5;
 
@@ -120,16 +123,25 @@ pub fn close_set(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult {
     if (scope.tables.model.version.as_ref()).is_some_and(|version| version.has_constraints) {
         extend_model(scope, labels, set)?;
     }
-    let mut start = set;
+    // A new version or an eviction may have removed the memos of an interrupted level.
+    let (known_closures, key) = (&scope.tables.memos.known_closures, (labels.into(), set));
+    let first_work = scope.local.get_work();
+    let mut start = known_closures.read().get(&key).copied().unwrap_or(set);
     loop {
         let events = get_lower_events(scope, Source::Rules(RuleSelection::All), labels);
         let closed = saturate_set(scope, events, start)?;
         scope.tables.memos.record_closure(labels, closed);
-        if extend_model(scope, labels, closed)? {
+        let was_exact = extend_model(scope, labels, closed)?;
+        let is_sound = (scope.get_model().version.as_ref()).is_some_and(|version| version.is_sound);
+        start = if was_exact || is_sound { closed } else { set };
+        if scope.local.get_work() - first_work >= MIN_LONG_CLOSURE_WORK
+            || known_closures.read().len() < MAX_SHORT_CLOSURE_COUNT
+        {
+            known_closures.write().insert(key.clone(), start);
+        }
+        if was_exact {
             return Ok(closed);
         }
-        let is_sound = (scope.get_model().version.as_ref()).is_some_and(|version| version.is_sound);
-        start = if is_sound { closed } else { set };
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 
 use fleetcheck_model::{CancellationToken, memory_shares};
@@ -61,6 +61,8 @@ pub struct Memos {
     pub events: EventStore,
     /// The cores that were closed last, with their sets. The planner samples them.
     pub recent_closures: Mutex<VecDeque<(Labels, SetId)>>,
+    /// By the core and the set with which a closure began, the last superset that it is known to reach.
+    pub known_closures: RwLock<FxHashMap<(Labels, SetId), SetId>>,
     results: Cache<0>,
     wide_results: Cache<2>,
     /// Into `results` and `wide_results`.
@@ -73,6 +75,7 @@ impl Memos {
             terms: Terms::new(positions, shard_count),
             events: EventStore::new(shard_count),
             recent_closures: Mutex::default(),
+            known_closures: RwLock::default(),
             results: Cache::new(memory_shares::SET_RESULTS.compute_bytes(memory_limit)),
             wide_results: Cache::new(memory_shares::WIDE_SET_RESULTS.compute_bytes(memory_limit)),
             insertion_counts: Default::default(),

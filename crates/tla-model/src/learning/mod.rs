@@ -6,12 +6,13 @@ mod reached;
 mod speculation;
 
 use std::ops::Range;
+use std::time::Instant;
 
 use fleetcheck_model::{CancellationToken, DecisionTrees, Learner, LearningError, SharedTree};
 
 use self::export::{Exporter, FieldTable, TreeInterner};
 use self::reached::ReachedCodes;
-use self::speculation::{CutOff, Speculator};
+use self::speculation::{CutOff, Speculator, speculate_on_task};
 use crate::fault::{Fallible, Fault};
 use crate::layout::ShapeKind;
 use crate::memo::Stop;
@@ -22,7 +23,11 @@ use novelty::Frontier;
 /// tree traversals.
 const QUIET_STATE_COUNT: usize = 1 << 9;
 const MAX_EXPLORATION_WORK: u64 = 1 << 21;
-const MAX_FOREST_BYTES: usize = 32 << 20;
+/// The trees of the first version may take the least of these sizes. The limit then grows with the learner's age.
+const FOREST_BYTE_LIMITS: (usize, usize) = (32 << 20, 256 << 20);
+const FOREST_BYTES_PER_SECOND: usize = 4 << 20;
+/// Bound on the states that are kept for a later run.
+const MAX_LEARNED_WORD_COUNT: usize = 1 << 20;
 
 /// Returns the tasks of each list of [`DecisionTrees`].
 fn list_exported_tasks(tasks: &Tasks) -> [Range<usize>; 4] {
@@ -55,6 +60,9 @@ pub struct TreeLearner {
     speculator: Option<Speculator>,
     /// By rule or invariant. Until it fails in a state that was no speculation, its exits count as unknown.
     has_failed: Vec<bool>,
+    /// See [`Learner::list_learned_states`].
+    learned_states: Vec<u64>,
+    first_export_time: Option<Instant>,
 }
 
 impl TreeLearner {
@@ -83,6 +91,8 @@ impl TreeLearner {
             runner,
             growth_count: 0,
             traversal_count: 0,
+            learned_states: Vec::new(),
+            first_export_time: None,
             steps: Vec::new(),
         }
     }
@@ -107,17 +117,61 @@ impl TreeLearner {
             .traverse(root, &reader.inputs, &mut self.steps)
     }
 
-    fn discard_trees(&mut self) {
-        (self.runner, self.exported) = (self.template.clone(), Vec::new());
+    fn get_forest_byte_limit(&self) -> usize {
+        let seconds = self
+            .first_export_time
+            .map_or(0, |time| time.elapsed().as_secs());
+        (FOREST_BYTE_LIMITS.0 + FOREST_BYTES_PER_SECOND * seconds as usize)
+            .min(FOREST_BYTE_LIMITS.1)
+    }
+
+    /// Records that the tree of `task` grows on the loaded state.
+    fn record_growth(&mut self, task: usize) {
+        let reader = &self.runner.evaluator.reader;
+        let state = &reader.inputs.words[..reader.get_layout().word_count];
+        self.growth_states[task].extend(state);
+        self.growth_count += 1;
+        if self.learned_states.len() < MAX_LEARNED_WORD_COUNT
+            && !self.learned_states.ends_with(state)
+        {
+            self.learned_states.extend(state);
+        }
+    }
+
+    /// Extends the trees that a search would run on `state`.
+    fn speculate_on_state(&mut self, state: &[u64]) -> Result<(), CutOff> {
+        let tasks = self.runner.tasks.clone();
+        self.load_state(state);
+        let speculate = |learner: &mut Self, tasks: &Range<usize>| {
+            tasks.clone().try_for_each(|task| {
+                let has_grown = learner.traverse_tree(task) == Err(Stop::Unknown)
+                    && speculate_on_task(&mut learner.runner, task)?;
+                if has_grown {
+                    learner.record_growth(task);
+                    (learner.speculator.iter_mut()).for_each(|it| it.extend_budget(task));
+                }
+                Ok(())
+            })
+        };
+        speculate(self, &tasks.constraints)?;
+        speculate(self, &tasks.invariants)?;
+        if tasks
+            .constraints
+            .clone()
+            .all(|task| self.traverse_tree(task).is_ok())
+        {
+            self.reached.add_state(&self.fields, state);
+            speculate(self, &tasks.state_predicates)?;
+            speculate(self, &tasks.rules)?;
+        }
+        Ok(())
     }
 
     /// Leaves the steps of `task` in `self.steps`.
     fn run_task(&mut self, task: usize) -> Fallible<()> {
         let mut result = self.traverse_tree(task);
         if result == Err(Stop::Unknown) {
-            let reader = &self.runner.evaluator.reader;
-            self.growth_states[task].extend(&reader.inputs.words[..reader.get_layout().word_count]);
-            self.growth_count += 1;
+            self.record_growth(task);
             // The tree records the outcome.
             let _ = self.runner.extend_tree(task);
             result = self.traverse_tree(task);
@@ -169,16 +223,17 @@ impl TreeLearner {
         }
     }
 
-    /// Whether the constraints are known on `successor`, and the invariants too if those exclude it.
-    fn is_successor_known(&mut self, successor: &[u64]) -> bool {
+    /// Whether the constraints are known on `successor`, and the invariants too if those exclude it or if its step `is_excluded`.
+    fn is_successor_known(&mut self, successor: &[u64], is_excluded: bool) -> bool {
         self.load_state(successor);
         let tasks = &self.runner.tasks;
         let (mut constraints, mut invariants) =
             (tasks.constraints.clone(), tasks.invariants.clone());
-        constraints.all(|task| match self.find_outcome(task) {
+        let is_known = constraints.all(|task| match self.find_outcome(task) {
             Some(Err(Fault::Refuted)) => invariants.all(|task| self.find_outcome(task).is_some()),
             outcome => outcome.is_some(),
-        })
+        });
+        is_known && (!is_excluded || invariants.all(|task| self.find_outcome(task).is_some()))
     }
 
     /// Makes all trees known on `state`. Returns the successors that a search would go on with.
@@ -223,7 +278,7 @@ impl TreeLearner {
             self.discard_trees();
             return Err(LearningError::Stopped);
         }
-        if self.runner.get_forest().count_bytes() > MAX_FOREST_BYTES {
+        if self.runner.get_forest().count_bytes() > self.get_forest_byte_limit() {
             return Err(LearningError::TooLarge);
         }
         let is_novel = is_given && self.reached.add_state(&self.fields, state);
@@ -270,9 +325,9 @@ impl Learner for TreeLearner {
             && exported.take(trees.end).skip(trees.start).all(|task| {
                 self.load_state(state);
                 match self.find_outcome(task) {
-                    Some(Ok(())) => {
-                        (self.list_successors(state).iter()).all(|it| self.is_successor_known(it))
-                    }
+                    Some(Ok(())) => (self.list_successors(state).iter()).all(|it| {
+                        self.is_successor_known(it, tasks.excluded_rules.contains(&task))
+                    }),
                     outcome => outcome.is_some(),
                 }
             })
@@ -293,6 +348,27 @@ impl Learner for TreeLearner {
             };
         }
         Ok(())
+    }
+
+    fn list_learned_states(&self) -> Vec<u64> {
+        self.learned_states.clone()
+    }
+
+    fn learn_hypothetical_states(&mut self, states: &[u64], stop: &CancellationToken) {
+        self.runner.evaluator.stop = stop.clone();
+        for state in states.chunks(self.runner.evaluator.reader.get_layout().word_count) {
+            if self.speculate_on_state(state).is_err() || self.runner.evaluator.was_stopped {
+                return self.discard_trees();
+            }
+            // Stale states must leave room for the real ones.
+            if 2 * self.runner.get_forest().count_bytes() > FOREST_BYTE_LIMITS.0 {
+                return;
+            }
+        }
+    }
+
+    fn discard_trees(&mut self) {
+        (self.runner, self.exported) = (self.template.clone(), Vec::new());
     }
 
     /// Without a new code, this completes only the rules that have grown since their export.
@@ -320,6 +396,7 @@ impl Learner for TreeLearner {
     }
 
     fn export_trees(&mut self, stop: &CancellationToken) -> DecisionTrees {
+        self.first_export_time.get_or_insert_with(Instant::now);
         let (runner, tasks) = (&self.runner, &self.runner.tasks);
         self.interner.remove_unused_trees();
         let is_first = self.exported.is_empty();

@@ -31,6 +31,22 @@ pub struct Speculator {
 /// An evaluation was cut off, so the caches of the evaluator may hold a partial result.
 pub struct CutOff;
 
+/// Evaluates `task` within a budget on the loaded state, which may be unreachable. Returns false if its tree knew that state.
+pub fn speculate_on_task(runner: &mut TaskRunner, task: usize) -> Result<bool, CutOff> {
+    let (root, reader) = (runner.get_root(task), &mut runner.evaluator.reader);
+    if (reader.recorder.forest).traverse(root, &reader.inputs, &mut Vec::new())
+        != Err(Stop::Unknown)
+    {
+        return Ok(false);
+    }
+    (runner.evaluator).begin_budget(MAX_EVALUATION_WORK, BudgetPurpose::HypotheticalState);
+    // The tree records the outcome.
+    let _ = runner.extend_tree(task);
+    let result = runner.evaluator.check_stop().map_err(|_| CutOff);
+    runner.evaluator.end_budget();
+    result.map(|()| true)
+}
+
 struct Walk<'a> {
     speculator: &'a mut Speculator,
     runner: &'a mut TaskRunner,
@@ -87,28 +103,15 @@ impl Walk<'_> {
 
     /// Behind a condition or a failing branch, the loaded state may not reach the current cell.
     fn evaluate_rule(&mut self) -> Result<(), CutOff> {
-        let root = self.runner.get_root(self.rule);
-        let evaluator = &mut self.runner.evaluator;
-        let (first_step, reader) = (evaluator.step_count, &mut evaluator.reader);
+        let first_step = self.runner.evaluator.step_count;
         self.speculator.works[self.rule] += self.path.len() as u64;
-        if reader
-            .recorder
-            .forest
-            .traverse(root, &reader.inputs, &mut Vec::new())
-            != Err(Stop::Unknown)
-        {
-            return Ok(());
+        if speculate_on_task(self.runner, self.rule)? {
+            let reader = &self.runner.evaluator.reader;
+            (self.evaluated_states).extend(&reader.inputs.words[..reader.get_layout().word_count]);
+            self.speculator.works[self.rule] += self.runner.evaluator.step_count - first_step;
+            self.speculator.budgets[self.rule] -= 1;
         }
-        (self.evaluated_states).extend(&reader.inputs.words[..reader.get_layout().word_count]);
-        evaluator.begin_budget(MAX_EVALUATION_WORK, BudgetPurpose::HypotheticalState);
-        // The tree records the outcome.
-        let _ = self.runner.extend_tree(self.rule);
-        let evaluator = &mut self.runner.evaluator;
-        let result = evaluator.check_stop().map_err(|_| CutOff);
-        evaluator.end_budget();
-        self.speculator.works[self.rule] += evaluator.step_count - first_step;
-        self.speculator.budgets[self.rule] -= 1;
-        result
+        Ok(())
     }
 
     fn visit_cell(&mut self, cell: usize) -> Result<(), CutOff> {

@@ -161,8 +161,13 @@ impl Assembly {
             && KindChecker::default().has_mixed_kinds(&runner.evaluator.reader.inputs.codec)
     }
 
-    /// See [`find_overflows`]. The search begins in the start states and the seeds.
-    pub fn sample_with_trees(mut self, max_expansion_count: usize) -> Option<Findings> {
+    /// See [`find_overflows`]. The search begins in the start states and the seeds, and may evaluate
+    /// `step_factor` times the usual number of nodes.
+    pub fn sample_with_trees(
+        mut self,
+        max_expansion_count: usize,
+        step_factor: u64,
+    ) -> Option<Findings> {
         let start_states = self
             .start_states
             .chunks(self.description.word_count)
@@ -176,8 +181,8 @@ impl Assembly {
                 .map(<[_]>::to_vec),
         );
         let evaluator = &mut self.machine.runner.evaluator;
-        evaluator.step_limit =
-            evaluator.step_count + OVERFLOW_SEARCH_STEPS_PER_EXPANSION * max_expansion_count as u64;
+        evaluator.step_limit = evaluator.step_count
+            + step_factor * OVERFLOW_SEARCH_STEPS_PER_EXPANSION * max_expansion_count as u64;
         find_overflows(
             &mut self.into_model(None).lock_expander(),
             &seeds,

@@ -28,13 +28,15 @@ const MAX_WIDENING_COUNT: usize = 64;
 /// The hint after a state has exceeded overflow areas that cannot grow.
 const SIZE_LIMIT_HINT: &str = "size limit";
 /// After this many overflows, the layout is open.
-const MAX_CLOSED_ATTEMPTS: usize = 6;
+const MAX_CLOSED_ATTEMPTS: usize = 12;
 /// Each is added to a set by itself, so sets gain nothing on more start states.
 const MAX_CLOSED_START_STATE_COUNT: usize = 1 << 16;
-/// An overflow search that overflows is repeated on a wider layout, until it has run this often or has used
-/// this many times its budget.
-const MAX_OVERFLOW_SEARCH_COUNT: usize = 8;
-const MAX_OVERFLOW_SEARCH_BUDGETS: usize = 2;
+/// An overflow search that overflows is repeated on a wider layout. Each counts as at least this share of its
+/// budget, and all together may use this many budgets.
+const MIN_OVERFLOW_SEARCH_SHARE: f64 = 0.25;
+const OVERFLOW_SEARCH_BUDGETS: f64 = 2.0;
+/// They then go on to this multiple, at a pace that is as many times slower. So only a long run gets that far.
+const LATE_OVERFLOW_SEARCH_FACTOR: u32 = 8;
 /// The budget for sampling before an overflow search, in evaluated nodes.
 const OVERFLOW_SEARCH_SAMPLING_STEPS: u64 = 1 << 19;
 /// The budget of an overflow search is one state for this many nodes of that budget.
@@ -158,16 +160,16 @@ pub fn lower_specification(
             _ => collect_samples(evaluator.clone(), options.get_sampling_steps()).ok()?,
         };
         let is_saturated = !samples.has_late_values() && witnesses.is_empty();
-        let (mut seeds, mut total_budget) = (
-            witnesses.clone(),
-            MAX_OVERFLOW_SEARCH_BUDGETS * budget as usize,
-        );
+        let (mut seeds, mut used_budgets, mut step_factor) = (witnesses.clone(), 0.0, 1);
+        let late_factor = options
+            .get_sampling_steps()
+            .map_or(LATE_OVERFLOW_SEARCH_FACTOR, |_| 1);
         if samples.is_exhaustive {
             sampled_obstacle = samples.find_set_obstacle(&system);
             return assemble(&samples, false).ok();
         }
         let mut is_complete = false;
-        for search_index in 0..=MAX_OVERFLOW_SEARCH_COUNT {
+        for search_index in 0.. {
             sampled_obstacle = samples.find_set_obstacle(&system);
             sampled_obstacle.is_none().then_some(())?;
             let search_budget = match is_saturated && search_index == 0 {
@@ -180,11 +182,19 @@ pub fn lower_specification(
             if is_complete {
                 return Some(assembly);
             }
-            (total_budget > 0).then_some(())?;
-            (options.throttle.iter()).for_each(|throttle| throttle.wait_for_budget());
-            let findings = assembly.sample_with_trees(search_budget as usize)?;
-            is_complete = findings.overflowing_states.is_empty();
-            total_budget = total_budget.saturating_sub(findings.expansion_count);
+            (!options.stop.is_cancelled()).then_some(())?;
+            (used_budgets < OVERFLOW_SEARCH_BUDGETS * f64::from(late_factor)).then_some(())?;
+            let is_late = used_budgets >= OVERFLOW_SEARCH_BUDGETS;
+            (options.throttle.iter())
+                .for_each(|it| it.charge_step(if is_late { late_factor } else { 1 }));
+            let findings = assembly.sample_with_trees(search_budget as usize, step_factor)?;
+            is_complete = findings.overflowing_states.is_empty() && !findings.is_cut_off;
+            used_budgets +=
+                MIN_OVERFLOW_SEARCH_SHARE.max(findings.expansion_count as f64 / budget as f64);
+            if findings.is_cut_off {
+                used_budgets += OVERFLOW_SEARCH_BUDGETS * step_factor as f64;
+                step_factor *= 2;
+            }
             seeds.extend(samples.add_findings(&system, &findings)?);
         }
         None

@@ -23,6 +23,8 @@ pub struct Findings {
     /// Together they have the codes that were met.
     pub novel_states: Vec<State>,
     pub expansion_count: usize,
+    /// The evaluator has reached its step limit.
+    pub is_cut_off: bool,
 }
 
 /// Expands about `budget` states at most. Returns `None` if a step reaches a limit, or a rule that
@@ -41,12 +43,17 @@ pub fn find_overflows(
     let (mut overflowing, mut novel) = (Vec::<u64>::new(), Vec::<u64>::new());
     let (mut states, mut expansion) = (Vec::new(), Expansion::default());
     let (mut time, mut last_atom_time, mut end_time) = (0, 0, budget);
+    let mut is_cut_off = false;
     while time < end_time.min(budget / QUIET_FACTOR + TIME_FACTOR * last_atom_time)
         && overflowing.len() < MAX_OVERFLOW_COUNT * word_count
         && let state_count @ 1.. = frontier.pop_states(BATCH_LENGTH, &mut states)
     {
         time += state_count;
         expander.expand_states(&states, None, &mut expansion, &mut []);
+        is_cut_off = (expansion.failures.iter()).any(|it| it.1 == Fault::Stopped as u32);
+        if is_cut_off {
+            break;
+        }
         let get_state = |index: u32| &states[index as usize * word_count..][..word_count];
         for &(transition, failure) in &expansion.failures {
             match Fault::OUTCOMES[failure as usize] {
@@ -95,5 +102,6 @@ pub fn find_overflows(
         overflowing_states,
         novel_states,
         expansion_count: time,
+        is_cut_off,
     })
 }

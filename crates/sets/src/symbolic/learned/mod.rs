@@ -55,6 +55,7 @@ pub struct Session {
     cache: VersionCache,
     /// The time of the last translation of the trees.
     pub version_time: Duration,
+    has_learned_hints: bool,
 }
 
 impl From<LearningError> for SetError {
@@ -67,6 +68,10 @@ impl From<LearningError> for SetError {
 }
 
 impl Session {
+    pub fn list_learned_states(&self) -> Vec<u64> {
+        self.learner.list_learned_states()
+    }
+
     pub fn complete_trees(&mut self) {
         self.learner.complete_trees();
     }
@@ -99,6 +104,32 @@ impl Learning {
 
     pub fn lock_session(&self) -> MutexGuard<'_, Session> {
         self.session.lock()
+    }
+
+    /// Publishes a version that has learned the states of `read_states`, unless an earlier call has. Hints come after
+    /// `first_version`, because all members must agree on whether a model has one.
+    pub fn learn_hints(
+        &self,
+        first_version: &SymbolicModel,
+        stop: &CancellationToken,
+        read_states: impl FnOnce() -> Option<Vec<u64>>,
+    ) {
+        let session = &mut self.lock_session();
+        if !std::mem::replace(&mut session.has_learned_hints, true)
+            && let Some(states) = read_states()
+        {
+            session.learner.learn_hypothetical_states(&states, stop);
+            session.complete_trees();
+            tracing::debug!(
+                word_count = states.len(),
+                "learned the states of an earlier run"
+            );
+            let latest = self.get_latest_version();
+            if (self.publish_version(session, latest.as_deref().unwrap_or(first_version))).is_err()
+            {
+                session.learner.discard_trees();
+            }
+        }
     }
 
     /// Makes what `session` has learned the version after `previous`.
@@ -248,6 +279,7 @@ impl SymbolicModel {
                 learner,
                 cache: VersionCache::default(),
                 version_time: Duration::ZERO,
+                has_learned_hints: false,
             }),
             latest: RwLock::default(),
             fairness_rules: description

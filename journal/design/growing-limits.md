@@ -1,0 +1,24 @@
+# Limits that grow with the run
+
+## Problem
+
+An overflow search gave up after two budgets or at its step limit, a run after six overflows, and trees at 32 MB. Each kept a run flat for hours to save seconds.
+
+## Decision
+
+| Limit | Now |
+|---|---|
+| Overflow searches | Go on to 16 budgets. One that reaches its step limit is repeated with twice the limit. The later ones count 8 times against the share of the run that preparation may take. |
+| Overflows of a closed layout | 12 |
+| Trees | 32 MB, plus 4 MB for each second after the first version, up to 256 MB. A run that exceeded them plans again later, as after any other return to the flat space. |
+
+The layout must be the same on all members, so its limits cannot read a clock. They are fixed and high, and only the *pace* follows the age of the run. A hopeless model thus loses at most an eighth of the old share after the old limit.
+The limit on the translation of the first version is unchanged, because that step cannot be paced.
+
+## Closures of an interrupted level
+
+A level that overruns is repeated, and memos were meant to make that cheap. But they belong to one version, and are evicted. A space now maps a core and the set with which its closure began to the last superset
+that it reached, and a repeated closure starts there.
+
+That is sound because the superset lies between the set and its closure: it is recorded only if the version was exact on it, or if no version so far has a step that the model lacks. The saturation and the
+test for unknown states still run on it. A garbage collection clears the map together with the other memos.

@@ -1,0 +1,61 @@
+# Plan tuning
+
+## Problem
+
+One command took 9 s, 38 s and over 240 s on `Batch_large`. The first plan is chosen in 0.1 s on submodels, and the rounds that should have replaced it failed in four ways:
+
+- They needed an allowance of 1 s, which a run earns after 12 s, and cores that grow 1.7 times a round. One run had rounds of 1, 5 and 24 s and never planned again.
+- Their core samples used the first version of learned rules, and so found 2,000 tiny cores.
+- A first closure that exceeded the budget left them one core. The outbox with 4 updates then compared plans on 26,000 units of work.
+- Plans without a key got only more contests on submodels.
+
+Work is in millions of units of a whole search on one thread. All times are from a development build on a machine with a load of 1 to 2 per core. Each figure is one run.
+
+## Which states to sift
+
+Three stages of 0.3, 0.6 and 1.2 s, each on a new sample under the best plan so far, from one first plan per model. `Cas` is a lease and compare-and-swap protocol with 5.7e12 states.
+
+| Sample | `Batch_large` | Outbox, 2 updates | `Cas` | `Notebook_large`, with learning |
+|---|--:|--:|--:|--:|
+| None: the first plan | over 100 | 20 | over 100 | over 120 |
+| The first levels, in level order | 186 | 51 | 31 | over 200 |
+| One rule after another, at random | 191 | 25 | 80 | over 200 |
+| Closures under random quarters of the rules | over 200 | 13 | 58 | 155 |
+| A dive through cores, with closures cut at 200,000 units | 134 | 22 | 18 | 132 to 170 for similar probes |
+| A dive with closures cut at a third of the budget | 151 | 17 | 17 | 141 |
+| The beginning of the real search, with whole closures | 124 | 15 | 17 | 89 |
+
+Wrong guess: samples that depend on no plan, as in the first three rows, would be fairer. Their sets are shaped by the distance from the start, which the final set is not.
+A cut closure has varied only its lower layers, and sifting then shrinks it 20 times by scattering the upper ones. So the sample is the real search's own recent closures, which cost nothing.
+A dive is only the fallback for a search that has closed nothing, or that runs in level order. The copy is made before the planner's thread starts, since a garbage collection would invalidate its ids.
+
+## Sifting
+
+A pass over single fields alternates with one over whole layers, which moves a cluster for the cost of one level. Constant levels have no nodes and stay where they are.
+
+| Change | `Batch_large` | Outbox | A partitioned queue with 2.1e11 states |
+|---|--:|--:|--:|
+| None | 134 | 17 | 80 |
+| Constant fields move too | 148 | 17 | 75 |
+| With that: blocks of one field only | over 200 | 19 | over 200 |
+| With that: no pass over layers | 146 | 17 | 188 |
+| With that: the static cost weighs 0.2, or 1.5, instead of 0.6 | 135, 140 | 14, 19 | 174, over 200 |
+| With that: a block goes on until its cost has risen by 0.2 instead of 0.05 | 140 | 17 | 190 |
+
+The queue has two kinds of local optimum, near 80 and near 180, so its column shows mostly chance. The random weights of the old sifting became constants.
+
+## Comparing
+
+Sifting yields the same set in both orders, so one step of all rules from it is a task that does not depend on the plan, with or without a key. It costs as much as finding
+the set did, so only a plan with a clearly smaller diagram is measured. Alone it misjudged Notebook, whose small samples are mostly work on terms: it rejected plans that halve the search.
+The gain is therefore the geometric mean of both ratios, and a step with 1.3 times the work is a veto.
+
+## When
+
+A search first tunes at 0.5 s, for half of its age. After a restart it waits for 1.5 times that age, so restarts lose a bounded multiple of the last one even if every claim is false. After a failure it waits
+for 4 times the age, and the share halves: a good plan loses under a fifth of a run of 5 s, and under a tenth of one of 50 s. A long level is interrupted when a tuning is due, also after a resume, since the schedule is part of the inventory.
+
+## Left
+
+- Tuning stops the search, also on many threads, where each sifts on its own. Racing on spare threads needs an interruption that a background task can raise.
+- The key is kept. On `Batch_large`, tuned plans need 62 with one key, 74 with none, and 126 with another.

@@ -40,3 +40,8 @@ search without a violation ends only when every segment within its last quota ha
 
 Segment 0 is the start of the old sequence. Beyond it the steps are as many, but an archive lasts for a segment at most, where it lasted for a batch of 4,096 walks.
 A model whose walks are far longer gets more independent attempts and shorter continuations.
+
+## The cost of a step
+
+Walks, their shrinking and the bounded searches evaluated the elements that a quantifier skips, like the search, although nobody took their remarks. They now follow TLC's order.
+They visit concrete states, so they meet an error in an image as such.

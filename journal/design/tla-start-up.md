@@ -52,3 +52,9 @@ A pilot of a quarter of the length gained nothing.
 - A model that `164760f` moved to sets at once first searches 20,000 states flat, which takes 10 to 30 ms.
 - `ASSUME PrintT(e)` evaluates `e`, as TLC does. `164760f` did not, so one row takes 0.35 s instead of 0.01.
 - Long assumptions take 1.5 to 1.7 times as long in the interpreter, and Sailfish 1.5 times in the evaluator. Both profiles show the checks of comparability.
+
+## The comparison with the interpreter
+
+Comparing the first 1,000 states took up to 0.5 s on the thread that expands them, while a small search leaves the others idle. The interpreter sets that cost, so fewer
+instructions would need fewer states, which is a weaker check. Member 0 now queues those states for up to 6 further threads, within the same 0.5 s of CPU time, and its result waits for
+the queue. Successors are first compared as they are encoded, and normalized only after a difference. That can only find more differences, and each is checked again.

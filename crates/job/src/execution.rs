@@ -10,12 +10,14 @@ use fleetcheck_engine::{
 use fleetcheck_simulation::{Simulation, WalkProblem};
 use serde::{Deserialize, Serialize};
 
+use crate::comparison::BackgroundComparison;
 use crate::side_searches::background_walks::{BackgroundWalks, PassedSegments};
 use crate::{Doubt, EarlyViolation, Job, JobError, RunResult, Verdict};
 
 pub struct Execution {
     job: Job,
     method: Method,
+    comparison: Arc<BackgroundComparison>,
     member: AtomicUsize,
     /// A merged report of this epoch has held an early violation.
     is_violation_shared: AtomicBool,
@@ -35,10 +37,13 @@ enum Method {
 
 impl Execution {
     pub fn new(job: Job, resources: Resources) -> Result<Self, EngineError> {
+        let comparison = job.create_comparison(resources.thread_count);
         let method = match job.spec.options.simulation {
             None => {
                 let walks = BackgroundWalks::start(&job, &resources);
-                Method::Search(Engine::new(job.get_problem(), resources)?.into(), walks)
+                let mut problem = job.get_problem();
+                problem.oracle = Some(comparison.clone());
+                Method::Search(Engine::new(problem, resources)?.into(), walks)
             }
             Some(options) => {
                 let problem = job.create_walk_problem(options);
@@ -55,6 +60,7 @@ impl Execution {
         Ok(Self {
             job,
             method,
+            comparison,
             member: AtomicUsize::new(0),
             is_violation_shared: AtomicBool::new(false),
         })
@@ -95,6 +101,7 @@ impl Execution {
             }
         };
         walks.stop_timed_walks();
+        self.comparison.finish_comparisons()?;
         let state_count = summary.states.count;
         // Sets hold every state of an orbit.
         let is_on_sets = (summary.execution.as_ref()).is_some_and(|it| it.space == Space::Sets);
@@ -163,6 +170,7 @@ impl Participant for Execution {
         committed: &[LedgerEntry],
     ) -> Result<(), EngineError> {
         self.member.store(member, Relaxed);
+        self.comparison.set_member(member);
         self.is_violation_shared.store(false, Relaxed);
         self.get_walks()
             .inspect(|walks| walks.set_member(member, member_count));

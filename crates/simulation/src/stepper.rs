@@ -60,6 +60,7 @@ pub struct Stepper {
 impl Stepper {
     pub fn new(problem: &Arc<WalkProblem>, context: &WalkContext) -> Self {
         let mut expander = problem.model.clone().create_expander();
+        expander.ignore_asymmetries();
         expander.set_cancellation_token(context.stop.clone());
         expander.set_memory_account(MemoryAccount::new(&context.memory));
         (context.max_evaluation_work).inspect(|&work| expander.begin_budget(work));

@@ -1,10 +1,10 @@
 //! Compares a compiled model with the reference interpreter on states that a search reaches.
 
-mod cancellable_oracle;
+mod background;
 
 use std::collections::{BTreeSet, HashMap};
 use std::fmt::Debug;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,7 @@ use fleetcheck_model::{CancellationToken, Expander, Expansion, Fairness, Oracle,
 use itertools::Itertools;
 use rustix::time::{ClockId, clock_gettime};
 
-pub(crate) use self::cancellable_oracle::CancellableOracle;
+pub(crate) use self::background::BackgroundComparison;
 use crate::compilation::compile::Compiled;
 use crate::compilation::language::{BoxedOracle, LoadedModel};
 
@@ -53,6 +53,8 @@ pub(crate) struct Comparison {
     reserved_count: AtomicU64,
     /// The CPU time of all comparisons.
     spent_nanos: AtomicU64,
+    /// The successors of a state have differed from the encodings of their values.
+    needs_normalization: AtomicBool,
 }
 
 /// Returns the CPU time of the calling thread, which other load on the machine does not lengthen.
@@ -77,11 +79,13 @@ struct Evaluation {
 
 impl Oracle for Comparison {
     fn compare_state(&self, state: &[u64]) -> Result<(), String> {
-        let start_time = read_cpu_time();
-        let result = self.compare_evaluations(state);
-        let time = read_cpu_time() - start_time;
-        self.spent_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
-        result
+        self.compare_within(
+            state,
+            match self.is_exhaustive() {
+                true => MAX_EXHAUSTIVE_STATE_TIME,
+                false => CHEAP_STATE_TIME,
+            },
+        )
     }
 
     fn reserve_comparisons(&self, state_count: u128) -> bool {
@@ -106,25 +110,53 @@ impl Comparison {
             start_time: Instant::now(),
             reserved_count: AtomicU64::new(0),
             spent_nanos: AtomicU64::new(0),
+            needs_normalization: AtomicBool::new(false),
         }
     }
 
     fn is_exhaustive(&self) -> bool {
         self.reserved_count.load(Relaxed) <= MAX_EXHAUSTIVE_STATE_COUNT
-            && Duration::from_nanos(self.spent_nanos.load(Relaxed)) < MAX_EXHAUSTIVE_TIME
+            && self.has_exhaustive_time()
     }
 
-    fn compare_evaluations(&self, state: &[u64]) -> Result<(), String> {
+    fn has_exhaustive_time(&self) -> bool {
+        Duration::from_nanos(self.spent_nanos.load(Relaxed)) < MAX_EXHAUSTIVE_TIME
+    }
+
+    /// Compares a state that was expanded while the search was small, unless the time for those is spent.
+    fn compare_first_state(&self, state: &[u64]) -> Result<(), String> {
+        match self.has_exhaustive_time() {
+            true => self.compare_within(state, MAX_EXHAUSTIVE_STATE_TIME),
+            false => Ok(()),
+        }
+    }
+
+    /// Skips a `state` on which compiled code needs much more than `cheap_time`. Successors that equal the
+    /// encodings of the interpreter's need no normalization.
+    fn compare_within(&self, state: &[u64], cheap_time: Duration) -> Result<(), String> {
+        let (start_time, normalizes) = (read_cpu_time(), self.needs_normalization.load(Relaxed));
+        let mut result = self.compare_evaluations(state, cheap_time, normalizes);
+        if result.is_err() && !normalizes {
+            self.needs_normalization.store(true, Relaxed);
+            result = self.compare_evaluations(state, cheap_time, true);
+        }
+        let time = read_cpu_time() - start_time;
+        self.spent_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
+        result
+    }
+
+    fn compare_evaluations(
+        &self,
+        state: &[u64],
+        cheap_time: Duration,
+        normalizes: bool,
+    ) -> Result<(), String> {
         let mut guard = self.expander.lock().unwrap_or_else(PoisonError::into_inner);
         let expander = guard.get_or_insert_with(|| self.compiled.model.clone().create_expander());
-        let cheap_time = match self.is_exhaustive() {
-            true => MAX_EXHAUSTIVE_STATE_TIME,
-            false => CHEAP_STATE_TIME,
-        };
         let max_time = cheap_time.max(self.start_time.elapsed() / COST_FACTOR);
         let end_time = read_cpu_time() + max_time;
         let is_affordable = || read_cpu_time() <= end_time;
-        let actual = self.evaluate_compiled(&mut **expander, state, &is_affordable);
+        let actual = self.evaluate_compiled(&mut **expander, state, normalizes, &is_affordable);
         // What compiled code reports as a violation is confirmed by replay.
         let Some(actual) = actual.filter(|_| is_affordable()) else {
             return Ok(());
@@ -153,8 +185,13 @@ impl Comparison {
         &self,
         expander: &mut dyn Expander,
         state: &[u64],
+        normalizes: bool,
         is_affordable: &dyn Fn() -> bool,
     ) -> Option<Evaluation> {
+        let normalize_state = |state: &[u64]| match normalizes {
+            true => self.compiled.encoding.normalize_state(state),
+            false => Some(state.to_vec()),
+        };
         let description = self.compiled.model.get_description();
         let has_instances = self.compiled.encoding.has_source_instances();
         let (mut covers, mut expansion) = (vec![0; description.covers.len()], Expansion::default());
@@ -170,10 +207,10 @@ impl Comparison {
             let declaration = description.rules[transition.rule as usize]
                 .instance
                 .declaration;
-            is_affordable().then(|| {
+            (!normalizes || is_affordable()).then(|| {
                 (
                     has_instances.then_some(declaration as usize),
-                    self.compiled.encoding.normalize_state(successor),
+                    normalize_state(successor),
                 )
             })
         });
@@ -197,7 +234,13 @@ impl Comparison {
                 (0..description.predicates.len()).map(|it| evaluate(PropertyKind::Predicate, it));
             evaluation.predicate_values = values.collect::<Option<_>>()?;
             if !description.cycle_queries.is_empty() {
-                self.evaluate_fairness(expander, state, &expansion, &mut evaluation)?;
+                self.evaluate_fairness(
+                    expander,
+                    state,
+                    &expansion,
+                    &normalize_state,
+                    &mut evaluation,
+                )?;
             }
         }
         Some(evaluation)
@@ -209,6 +252,7 @@ impl Comparison {
         expander: &mut dyn Expander,
         state: &[u64],
         expansion: &Expansion,
+        normalize_state: &dyn Fn(&[u64]) -> Option<Vec<u64>>,
         evaluation: &mut Evaluation,
     ) -> Option<()> {
         let description = self.compiled.model.get_description();
@@ -240,7 +284,7 @@ impl Comparison {
                 None => has_rule(fairness, rules),
             };
             let taken_values = description.fairness.iter().map(is_taken).collect();
-            let successor = self.compiled.encoding.normalize_state(successor);
+            let successor = normalize_state(successor);
             (evaluation.step_values).insert(successor, [labels, taken_values]);
         }
         Some(())

@@ -47,6 +47,7 @@ fn compare_start_state(compiled_text: &str, source_text: &str) -> Result<(), Str
     let actual = comparison.evaluate_compiled(
         &mut *compiled.model.clone().create_expander(),
         &state,
+        true,
         &|| true,
     );
     let facts = (comparison.model.get_oracle())
@@ -98,7 +99,10 @@ fn a_small_search_is_compared_in_every_state() {
         Property == [](x < 301)
         ====";
     let spaces = [Space::Flat, Space::Sets];
-    for (text, space, value) in itertools::iproduct!([model, specification], spaces, [77, 299]) {
+    let cases = [(77, 1), (299, 1), (77, 3), (299, 3)];
+    for (text, space, (value, thread_count)) in
+        itertools::iproduct!([model, specification], spaces, cases)
+    {
         let mut spec = create_spec(text);
         spec.options.tuning.space = Some(space);
         let job = prepare(&spec).unwrap();
@@ -107,9 +111,18 @@ fn a_small_search_is_compared_in_every_state() {
         let source = LoadedModel::load(&source_spec, &CancellationToken::default()).unwrap();
         let comparison = Comparison::new(source.into(), job.compiled.clone(), false);
         let mut problem = job.get_problem();
-        problem.oracle = Some(Arc::new(comparison));
+        let comparison = Arc::new(BackgroundComparison::new(
+            comparison,
+            job.stop.clone(),
+            thread_count,
+        ));
+        comparison.set_member(0);
+        problem.oracle = Some(comparison.clone());
         let engine = Engine::new(problem, Resources::new(1, u64::MAX)).unwrap();
-        let error = run_alone(&engine, &[], drop).unwrap_err().to_string();
+        let error = match run_alone(&engine, &[], drop) {
+            Ok(_) => comparison.finish_comparisons().unwrap_err().to_string(),
+            Err(error) => error.to_string(),
+        };
         assert!(
             error.contains(&format!("in the state x = {value}")),
             "{space:?}: {error}"

@@ -136,6 +136,11 @@ impl Asymmetries {
         Doubt::decode_remark(remark).map(|it| format!("{}:{}: {}", it.file, it.line, it.message))
     }
 
+    /// No decision tree may exist yet.
+    pub fn ignore_sites(&mut self) {
+        self.sites = Arc::default();
+    }
+
     /// Saves the search for further ties where one is known. That changes what evaluations read, so
     /// no decision tree may exist yet.
     pub fn ignore_known_ties(&mut self) {

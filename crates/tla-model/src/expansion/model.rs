@@ -168,6 +168,7 @@ pub struct TlaExpander {
     budget: Option<Range<u64>>,
     /// Whether a new machine runs in [strict mode](crate::evaluator::Evaluator::enable_strict_mode).
     is_strict: bool,
+    ignores_asymmetries: bool,
 }
 
 impl TlaExpander {
@@ -186,6 +187,7 @@ impl TlaExpander {
             stop: template.runner.evaluator.stop.clone(),
             budget: None,
             is_strict,
+            ignores_asymmetries: false,
         }
     }
 
@@ -298,7 +300,9 @@ impl TlaExpander {
             let mut machine = Machine::clone(&self.template);
             machine.runner.evaluator.stop = self.stop.clone();
             machine.runner.evaluator.unshare_references();
-            if self.is_strict {
+            if self.ignores_asymmetries {
+                machine.runner.evaluator.asymmetries.ignore_sites();
+            } else if self.is_strict {
                 machine.runner.evaluator.enable_strict_mode();
             }
             machine
@@ -378,6 +382,10 @@ impl Expander for TlaExpander {
         let machine = self.get_machine();
         let (old, new) = (machine.decode_state(state), machine.decode_state(successor));
         old[..old.len() - 1] == new[..new.len() - 1]
+    }
+
+    fn ignore_asymmetries(&mut self) {
+        (self.ignores_asymmetries, self.machine) = (true, None);
     }
 
     fn set_cancellation_token(&mut self, stop: CancellationToken) {

@@ -17,6 +17,8 @@ use crate::layout::{Bits, FLAG_DICTIONARY, Halt, RowLayout, RowSlot, ValueCodec}
 use crate::planted::PlantedFault;
 
 const TILE_LENGTH: usize = 32;
+/// For the few rows of a step of a random walk.
+const SHORT_TILE_LENGTH: usize = 4;
 /// If the group moves more flags, they move one by one.
 const MAX_DENSE_FLAG_COUNT: usize = 128;
 
@@ -163,60 +165,72 @@ impl Permuter {
             return Ok(());
         }
         self.check_new_codes(layout, codec);
-        let stride = layout.word_count;
         run_vectorized(
             #[inline(always)]
-            || {
-                for (rows, permutations) in rows
-                    .chunks_mut(TILE_LENGTH * stride)
-                    .zip(permutations.chunks(TILE_LENGTH))
-                {
-                    for &word in &self.tile_words {
-                        assert!(word < stride);
-                        for (value, row) in
-                            self.tile[word].0.iter_mut().zip(rows.chunks_exact(stride))
-                        {
-                            *value = row[word];
-                        }
-                    }
-                    self.move_columns(permutations);
-                    for index in 0..self.mapped_slots.len() {
-                        self.map_codes(codec, self.mapped_slots[index], permutations)?;
-                    }
-                    for &word in &self.tile_words {
-                        assert!(word < stride);
-                        for (&value, row) in
-                            self.tile[word].0.iter().zip(rows.chunks_exact_mut(stride))
-                        {
-                            row[word] = value;
-                        }
-                    }
-                    if !self.sparse_words.is_empty() {
-                        for (row, &permutation) in rows.chunks_exact_mut(stride).zip(permutations) {
-                            self.move_flags(layout, permutation, row);
-                        }
-                    }
+            || match permutations.len() {
+                ..=SHORT_TILE_LENGTH => {
+                    self.permute_tile::<SHORT_TILE_LENGTH>(layout, codec, permutations, rows)
                 }
-                Ok(())
+                _ => {
+                    let tiles = rows.chunks_mut(TILE_LENGTH * layout.word_count);
+                    for (rows, permutations) in tiles.zip(permutations.chunks(TILE_LENGTH)) {
+                        self.permute_tile::<TILE_LENGTH>(layout, codec, permutations, rows)?;
+                    }
+                    Ok(())
+                }
             },
         )
     }
 
+    /// There are at most `LENGTH` rows.
     #[inline(always)]
-    fn move_columns(&mut self, permutations: &[u32]) {
-        let (mut codes, tile) = ([0; TILE_LENGTH], &mut self.tile[..]);
+    fn permute_tile<const LENGTH: usize>(
+        &mut self,
+        layout: &RowLayout,
+        codec: &mut ValueCodec,
+        permutations: &[u32],
+        rows: &mut [u64],
+    ) -> Result<(), Halt> {
+        let stride = layout.word_count;
+        for &word in &self.tile_words {
+            assert!(word < stride);
+            for (value, row) in self.tile[word].0.iter_mut().zip(rows.chunks_exact(stride)) {
+                *value = row[word];
+            }
+        }
+        self.move_columns::<LENGTH>(permutations);
+        for index in 0..self.mapped_slots.len() {
+            self.map_codes::<LENGTH>(codec, self.mapped_slots[index], permutations)?;
+        }
+        for &word in &self.tile_words {
+            assert!(word < stride);
+            for (&value, row) in self.tile[word].0.iter().zip(rows.chunks_exact_mut(stride)) {
+                row[word] = value;
+            }
+        }
+        if !self.sparse_words.is_empty() {
+            for (row, &permutation) in rows.chunks_exact_mut(stride).zip(permutations) {
+                self.move_flags(layout, permutation, row);
+            }
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn move_columns<const LENGTH: usize>(&mut self, permutations: &[u32]) {
+        let (mut codes, tile) = ([0; LENGTH], &mut self.tile[..]);
         for (code, &permutation) in codes.iter_mut().zip(permutations) {
             *code = self.maps.factor_codes[permutation as usize];
         }
         for (factor, moves) in self.maps.factors.iter().zip(&self.moves) {
-            let mut selected = [0; TILE_LENGTH];
-            for row in 0..TILE_LENGTH {
+            let mut selected = [0; LENGTH];
+            for row in 0..LENGTH {
                 selected[row] = u64::from(codes[row] & factor.mask == factor.digit).wrapping_neg();
             }
             let mut count = 0;
             for moves in moves.chunk_by(|left, right| left.target == right.target) {
                 let old = &tile[moves[0].target as usize].0;
-                let mut changes = [0; TILE_LENGTH];
+                let mut changes = [0; LENGTH];
                 for &Move {
                     source,
                     rotation,
@@ -225,33 +239,33 @@ impl Permuter {
                 } in moves
                 {
                     let source = &tile[source as usize].0;
-                    for row in 0..TILE_LENGTH {
+                    for row in 0..LENGTH {
                         changes[row] |= (source[row].rotate_left(rotation) ^ old[row]) & mask;
                     }
                 }
                 let (word, Column(new)) = &mut self.new_columns[count];
-                for row in 0..TILE_LENGTH {
+                for row in 0..LENGTH {
                     new[row] = old[row] ^ changes[row] & selected[row];
                 }
                 (*word, count) = (moves[0].target as usize, count + 1);
             }
             for (word, column) in &self.new_columns[..count] {
-                tile[*word] = *column;
+                tile[*word].0[..LENGTH].copy_from_slice(&column.0[..LENGTH]);
             }
         }
     }
 
     #[inline(always)]
-    fn map_codes(
+    fn map_codes<const LENGTH: usize>(
         &mut self,
         codec: &mut ValueCodec,
         slot: RowSlot,
         permutations: &[u32],
     ) -> Result<(), Halt> {
-        let ([mut codes, mut extensions], tile) = ([[0; TILE_LENGTH]; 2], &mut self.tile[..]);
+        let ([mut codes, mut extensions], tile) = ([[0; LENGTH]; 2], &mut self.tile[..]);
         read_column(tile, slot.bits, &mut codes);
         read_column(tile, slot.extension, &mut extensions);
-        for row in 0..TILE_LENGTH {
+        for row in 0..LENGTH {
             codes[row] += extensions[row].saturating_sub(1);
         }
         let (used_codes, padding) = codes.split_at_mut(permutations.len());
@@ -263,7 +277,7 @@ impl Permuter {
             used_codes,
         );
         let mut used_bits = 0;
-        for row in 0..TILE_LENGTH {
+        for row in 0..LENGTH {
             extensions[row] = (codes[row] + 1).saturating_sub(slot.escape_code);
             codes[row] = codes[row].min(slot.escape_code);
             used_bits |= extensions[row] & u32::from(row < permutations.len()).wrapping_neg();
@@ -295,17 +309,17 @@ impl Permuter {
 }
 
 #[inline(always)]
-fn read_column(tile: &[Column], bits: Bits, codes: &mut [u32; TILE_LENGTH]) {
+fn read_column<const LENGTH: usize>(tile: &[Column], bits: Bits, codes: &mut [u32; LENGTH]) {
     let (Column(column), mask) = (&tile[bits.word as usize], bits.get_mask());
-    for row in 0..TILE_LENGTH {
+    for row in 0..LENGTH {
         codes[row] = ((column[row] & mask) >> bits.shift) as u32;
     }
 }
 
 #[inline(always)]
-fn write_column(tile: &mut [Column], bits: Bits, codes: &[u32; TILE_LENGTH]) {
+fn write_column<const LENGTH: usize>(tile: &mut [Column], bits: Bits, codes: &[u32; LENGTH]) {
     let (Column(column), mask) = (&mut tile[bits.word as usize], bits.get_mask());
-    for row in 0..TILE_LENGTH {
+    for row in 0..LENGTH {
         column[row] = column[row] & !mask | u64::from(codes[row]) << bits.shift & mask;
     }
 }

@@ -102,6 +102,8 @@ pub struct Progress {
     pub is_safety_complete: bool,
     /// The search has found a violation or a witness, but has not returned it yet.
     pub has_counterexample: bool,
+    /// Describes the first violation in the level that the search is finishing. The interpreter has confirmed it in its state.
+    pub first_violation: Option<String>,
     pub has_symmetry: bool,
     pub execution: Option<Box<Execution>>,
     /// The search is in level order.

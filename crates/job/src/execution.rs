@@ -146,18 +146,19 @@ impl Execution {
 
 /// Precedes the report of the method.
 #[derive(Default, Serialize, Deserialize)]
-struct WalkReport {
+struct JobReport {
+    first_violation: Option<String>,
     early_violation: Option<WalkProgress>,
     passed_segments: PassedSegments,
 }
 
-fn join_report(walks: &WalkReport, report: &[u8]) -> Vec<u8> {
+fn join_report(walks: &JobReport, report: &[u8]) -> Vec<u8> {
     let mut bytes = postcard::to_stdvec(walks).expect("a report is serializable");
     bytes.extend_from_slice(report);
     bytes
 }
 
-fn split_report(bytes: &[u8]) -> Result<(WalkReport, &[u8]), EngineError> {
+fn split_report(bytes: &[u8]) -> Result<(JobReport, &[u8]), EngineError> {
     postcard::take_from_bytes(bytes)
         .map_err(|error| EngineError::Internal(format!("malformed report: {error}")))
 }
@@ -219,7 +220,8 @@ impl Participant for Execution {
     }
 
     fn take_report(&self) -> Vec<u8> {
-        let walks = self.get_walks().map(|walks| WalkReport {
+        let walks = self.get_walks().map(|walks| JobReport {
+            first_violation: self.comparison.first_violation.get().cloned(),
             early_violation: (walks.get_early_violation())
                 .filter(|_| !self.is_violation_shared.load(Relaxed))
                 .cloned(),
@@ -232,32 +234,36 @@ impl Participant for Execution {
     }
 
     fn merge_reports(&self, reports: &[Vec<u8>]) -> Result<Vec<u8>, EngineError> {
-        let (mut merged_walks, mut inner_reports) = (WalkReport::default(), Vec::new());
+        let (mut merged_job, mut inner_reports) = (JobReport::default(), Vec::new());
         for report in reports {
             let (walks, report) = split_report(report)?;
-            let violations = merged_walks
+            let violations = merged_job
                 .early_violation
                 .into_iter()
                 .chain(walks.early_violation);
-            merged_walks.early_violation =
+            merged_job.early_violation =
                 violations.min_by_key(|it| (it.result.len(), it.result.clone()));
-            merged_walks.passed_segments.merge(&walks.passed_segments);
+            merged_job.first_violation = merged_job.first_violation.max(walks.first_violation);
+            merged_job.passed_segments.merge(&walks.passed_segments);
             inner_reports.push(report.to_vec());
         }
         let merged = self.get_participant().merge_reports(&inner_reports)?;
-        Ok(join_report(&merged_walks, &merged))
+        Ok(join_report(&merged_job, &merged))
     }
 
     fn advance_round(&self, merged_report: &[u8]) -> Result<Advance, EngineError> {
-        let (walk_report, report) = split_report(merged_report)?;
+        let (job_report, report) = split_report(merged_report)?;
         let advance = self.get_participant().advance_round(report)?;
-        if let Some((walks, early_violation)) = self.get_walks().zip(walk_report.early_violation) {
+        if let Some((walks, early_violation)) = self.get_walks().zip(job_report.early_violation) {
             walks.adopt_early_violation(early_violation);
             self.is_violation_shared.store(true, Relaxed);
         }
+        if let Some(description) = job_report.first_violation {
+            _ = self.comparison.first_violation.set(description);
+        }
         if let Method::Search(engine, walks) = &self.method {
             walks.set_idle(engine.is_idle());
-            walks.record_progress(engine.count_flat_states(), &walk_report.passed_segments);
+            walks.record_progress(engine.count_flat_states(), &job_report.passed_segments);
         }
         Ok(advance)
     }
@@ -285,6 +291,11 @@ impl Participant for Execution {
         let mut progress = self.get_participant().get_progress();
         if self.get_walks().is_some_and(BackgroundWalks::is_awaited) {
             (progress.phase, progress.phase_percentage) = ("walking".to_owned(), None);
+        }
+        // A witness is the violation of an invariant that the user has not written.
+        if self.job.settings.witness.is_none() {
+            progress.first_violation = self.comparison.first_violation.get().cloned();
+            progress.has_counterexample |= progress.first_violation.is_some();
         }
         let doubts = (progress.remarks.iter()).filter_map(|remark| Doubt::decode_remark(remark));
         let doubts = self

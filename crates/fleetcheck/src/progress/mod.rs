@@ -45,6 +45,8 @@ pub struct ProgressDisplay {
     last_update_time: Instant,
     history: ProgressHistory,
     has_shown_violation: bool,
+    /// The number of updates that had a first violation of the search.
+    first_violation_count: u32,
     has_shown_causes: bool,
     shown_doubts: BTreeSet<String>,
 }
@@ -62,6 +64,7 @@ impl ProgressDisplay {
             last_update_time: start_time,
             history: ProgressHistory::default(),
             has_shown_violation: false,
+            first_violation_count: 0,
             has_shown_causes: false,
             shown_doubts: BTreeSet::new(),
         }
@@ -97,6 +100,16 @@ impl ProgressDisplay {
                 elapsed.as_secs()
             );
             self.print_line(&text);
+        }
+        if let Some(violation) = &progress.first_violation {
+            self.first_violation_count += 1;
+            // A search that ends sooner needs no announcement.
+            if self.first_violation_count == 2 {
+                self.print_line(&format!(
+                    "[{} s] The search found {violation}. It finishes this level, so that every run has the same schedule.",
+                    elapsed.as_secs()
+                ));
+            }
         }
         for doubt in list_unsettled_doubts(progress) {
             if self.shown_doubts.insert(doubt.clone()) {
@@ -221,6 +234,9 @@ pub fn get_causes(progress: &Progress) -> &[String] {
 pub fn format_finding(progress: &Progress) -> Option<String> {
     match get_early_violation(progress) {
         Some(violation) => Some(format!("a random walk shows that {violation}")),
+        None if let Some(violation) = &progress.first_violation => {
+            Some(format!("found {violation}"))
+        }
         None if progress.has_counterexample => Some("possible counterexample".to_owned()),
         None => (progress.is_safety_complete).then(|| "safety holds".to_owned()),
     }

@@ -26,6 +26,7 @@ mod doubts;
 mod edited_models;
 mod environment;
 mod fairness;
+mod first_violation;
 mod input;
 mod java_operators;
 mod language;

@@ -1,7 +1,9 @@
-//! Compares the first states of a search on further threads. A small search leaves those idle.
+//! Compares the first states of a search on further threads. A small search leaves those idle. Also confirms the first
+//! violation that a search finds, so that it can be shown while its level finishes.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use fleetcheck_engine::{EngineError, catch_panic};
 use fleetcheck_model::{CancellationToken, Oracle};
@@ -34,6 +36,9 @@ struct Shared {
 pub(crate) struct BackgroundComparison {
     shared: Arc<Shared>,
     thread_count: usize,
+    has_reported_state: AtomicBool,
+    /// See [`fleetcheck_engine::Progress::first_violation`].
+    pub first_violation: OnceLock<String>,
 }
 
 impl Shared {
@@ -72,6 +77,8 @@ impl BackgroundComparison {
         Self {
             shared,
             thread_count,
+            has_reported_state: AtomicBool::new(false),
+            first_violation: OnceLock::new(),
         }
     }
 
@@ -128,6 +135,14 @@ impl Oracle for BackgroundComparison {
             }
         };
         self.shared.check_result(result)
+    }
+
+    fn report_violation(&self, state: &[u64]) {
+        if !self.has_reported_state.swap(true, Relaxed)
+            && let Some(description) = self.shared.comparison.describe_violation(state)
+        {
+            _ = self.first_violation.set(description);
+        }
     }
 
     fn reserve_comparisons(&self, state_count: u128) -> bool {

@@ -163,21 +163,33 @@ impl Comparison {
         };
         drop(guard);
         let values = self.compiled.encoding.decode_state(state);
-        let timeout =
-            MIN_INTERPRETER_TIMEOUT.max(self.start_time.elapsed() / INTERPRETER_TIMEOUT_DIVISOR);
-        let inspection = self.interpreter_stop.run_with_timeout(timeout, || {
-            (self.interpreter.borrow_dependent()).inspect_state(&values, self.checks_liveness)
-        });
-        let result = match inspection {
-            Err(_) | Ok((_, true)) => Ok(()),
-            _ if self.interpreter_stop.is_cancelled() => Ok(()),
-            Ok((Ok(Some(facts)), _)) => self.compare_facts(actual, facts),
-            Ok((result, _)) => result.map(drop),
+        let result = match self.inspect_state(&values) {
+            Ok(Some(facts)) => self.compare_facts(actual, facts),
+            result => result.map(drop),
         };
         result.map_err(|difference| {
             let state = self.format_values(&values);
             format!("compiled code and the reference interpreter disagree: {difference}, in the state {state}")
         })
+    }
+
+    /// Describes the violation that the interpreter finds in `state`, or in a step from it.
+    fn describe_violation(&self, state: &[u64]) -> Option<String> {
+        let values = self.compiled.encoding.decode_state(state);
+        self.inspect_state(&values).ok()??.violation
+    }
+
+    /// Returns `None` if the interpreter reaches a limit or its timeout, or is cancelled.
+    fn inspect_state(&self, values: &[Value]) -> Result<Option<StateFacts>, String> {
+        let timeout =
+            MIN_INTERPRETER_TIMEOUT.max(self.start_time.elapsed() / INTERPRETER_TIMEOUT_DIVISOR);
+        let inspection = self.interpreter_stop.run_with_timeout(timeout, || {
+            (self.interpreter.borrow_dependent()).inspect_state(values, self.checks_liveness)
+        });
+        match inspection {
+            Ok((result, false)) if !self.interpreter_stop.is_cancelled() => result,
+            _ => Ok(None),
+        }
     }
 
     /// Returns `None` if an invariant is false or an evaluation fails, and soon after `is_affordable` becomes false.

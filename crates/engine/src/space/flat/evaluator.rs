@@ -115,7 +115,13 @@ impl BatchEvaluator {
             (findings.statistics.remarks).extend(self.batch.expander.take_remarks());
         }
         // A stop leaves the expansion incomplete.
-        Ok(self.compiled.check_abort()?)
+        self.compiled.check_abort()?;
+        if let (Some(violation), Some(oracle)) =
+            (&findings.violation, &self.compiled.problem.oracle)
+        {
+            oracle.report_violation(&violation.state);
+        }
+        Ok(())
     }
 
     fn record_firings(&mut self, states: &[u64], findings: &mut Findings) {

@@ -16,6 +16,10 @@ const MAX_INLINE_SET_WIDTH: u32 = 8;
 const MAX_INLINE_ENTRY_COUNT: usize = 1 << 10;
 /// A table with more entries is cut: its paths end once they have read this many bits.
 const MAX_UNCUT_ENTRY_COUNT: usize = 1 << 15;
+/// Both limits grow to one entry for so many lookups, by at most the factor. A prefetched miss of the
+/// processor's cache costs far less than following a tree.
+const LOOKUPS_PER_ENTRY: u64 = 32;
+const MAX_LIMIT_FACTOR: u64 = 8;
 const CUT_WIDTH: u32 = 8;
 /// A wider key would rarely stay folded, and its lookup costs more than several folded ones.
 const MAX_MERGED_WIDTH: u32 = 56;
@@ -95,6 +99,8 @@ impl Group {
             (self.window_start, self.miss_count) = (self.lookup_count, 0);
         }
         let exceeds = |limit: usize| entry_count > limit / limit_divisor;
+        let factor = (self.lookup_count / LOOKUPS_PER_ENTRY / MAX_ENTRY_COUNT as u64)
+            .clamp(1, MAX_LIMIT_FACTOR) as usize;
         let is_large = exceeds(MAX_INLINE_ENTRY_COUNT) || !self.table.is_folded();
         self.deferral = match self.deferral {
             Deferral::Nothing if self.has_forks && (is_thrashing || is_large) => Deferral::Elements,
@@ -103,14 +109,15 @@ impl Group {
             {
                 Deferral::Lists
             }
-            _ if is_thrashing || entry_count > MAX_ENTRY_COUNT => {
+            _ if is_thrashing || entry_count > factor * MAX_ENTRY_COUNT => {
                 (self.is_direct, self.table) = (true, MaskedTable::default());
+                self.window_start = self.lookup_count;
                 return;
             }
             deferral
                 if deferral < Deferral::Queries
                     && !self.lists_elements
-                    && exceeds(MAX_UNCUT_ENTRY_COUNT) =>
+                    && exceeds(factor * MAX_UNCUT_ENTRY_COUNT) =>
             {
                 Deferral::Queries
             }
@@ -118,6 +125,14 @@ impl Group {
         };
         self.has_lists = false;
         self.reset_table();
+    }
+
+    /// Gives a direct group another table once its lookups have grown by half. A longer trial may then fill it.
+    #[inline]
+    pub fn retry_table(&mut self) {
+        if self.is_direct && self.lookup_count > self.window_start + self.window_start / 2 {
+            self.reset_table();
+        }
     }
 
     /// Starts again with an empty mask.

@@ -63,6 +63,21 @@ fn fold_mask(mask: &[u64]) -> Option<Vec<Part>> {
     Some(parts)
 }
 
+/// Returns parts that put the bits of `mask` into two words, and the number of those of the first.
+fn fold_halves(mask: &[u64]) -> Option<(Vec<Part>, usize)> {
+    let mut remaining_count = mask.iter().map(|word| word.count_ones()).sum::<u32>() / 2;
+    let take_bits = |&word: &u64| {
+        let mut rest = word;
+        while rest != 0 && remaining_count > 0 {
+            (rest, remaining_count) = (rest & (rest - 1), remaining_count - 1);
+        }
+        (word ^ rest, rest)
+    };
+    let (first, second): (Vec<_>, Vec<_>) = mask.iter().map(take_bits).unzip();
+    let (first, second) = (fold_mask(&first)?, fold_mask(&second)?);
+    Some(([&first[..], &second].concat(), first.len()))
+}
+
 /// Only the high bits of the result depend on all bits of the input.
 #[inline(always)]
 fn hash_words(tag: u32, words: impl Iterator<Item = u64>) -> u64 {
@@ -116,14 +131,15 @@ impl Lookups {
         8 * (self.columns.len() + 2 * self.keys.len())
     }
 
-    /// Overwrites the start of `keys` with the folded key of each row.
+    /// Overwrites the word `key_index` of the key of each row, in the column of `keys` with that index.
     #[inline(always)]
-    fn fold_keys(&mut self, parts: &[Part], batch: RowBatch, row_count: usize) {
+    fn fold_keys(&mut self, parts: &[Part], batch: RowBatch, row_count: usize, key_index: usize) {
         let columns = reserve_buffer(&mut self.columns, batch.words.len());
         if !std::mem::replace(&mut self.has_columns, true) {
             transpose_rows(batch, row_count, columns);
         }
-        let keys = reserve_buffer(&mut self.keys, row_count);
+        let keys = &mut reserve_buffer(&mut self.keys, (key_index + 1) * row_count)
+            [key_index * row_count..];
         keys.fill(0);
         for part in parts {
             let column = &columns[part.word as usize * row_count..][..row_count];
@@ -147,9 +163,11 @@ pub struct MaskedTable {
     parts: Vec<Part>,
     /// Those of a folded key with few parts, so that no branch depends on their number.
     padded_parts: Option<[Part; 4]>,
-    /// A key is *folded* into one word if it fits, which saves cache misses. Otherwise it has one
-    /// word per part.
+    /// A key is *folded* into one word if it fits, which saves cache misses. Otherwise it has two
+    /// folded halves, or else one word per part.
     key_length: usize,
+    /// In a key of two words, the parts of the first.
+    first_part_count: usize,
     /// Per bucket: the tag and the value in one word, which is 0 if the bucket is free, and the key.
     /// A search visits its first index exclusive-or 0, 1, 2 and so on, so it begins within a cache line.
     buckets: Vec<u64>,
@@ -166,24 +184,26 @@ impl Default for MaskedTable {
 
 impl MaskedTable {
     pub fn new(mask: &[u64]) -> Self {
-        let (key_length, parts) = fold_mask(mask).map_or_else(
-            || {
-                let words = mask.iter().zip(0..).filter(|it| *it.0 != 0);
-                let parts = Vec::from_iter(words.map(|(&mask, word)| Part {
-                    mask,
-                    word,
-                    rotation: 0,
-                }));
-                (parts.len(), parts)
-            },
-            |parts| (1, parts),
-        );
+        let (key_length, first_part_count, parts) = if let Some(parts) = fold_mask(mask) {
+            (1, 0, parts)
+        } else if let Some((parts, first_part_count)) = fold_halves(mask) {
+            (2, first_part_count, parts)
+        } else {
+            let words = mask.iter().zip(0..).filter(|it| *it.0 != 0);
+            let parts = Vec::from_iter(words.map(|(&mask, word)| Part {
+                mask,
+                word,
+                rotation: 0,
+            }));
+            (parts.len(), 1, parts)
+        };
         let get_part = |index| parts.get(index).copied().unwrap_or_default();
         let mut table = Self {
             padded_parts: (key_length == 1 && parts.len() <= 4)
                 .then(|| std::array::from_fn(get_part)),
             parts,
             key_length,
+            first_part_count,
             buckets: Vec::new(),
             shift: 0,
             entry_count: 0,
@@ -252,13 +272,16 @@ impl MaskedTable {
 
     /// Overwrites the start of `lookups.values` with the result of `guess_value` in each row of `batch`.
     pub fn guess_values(&self, batch: RowBatch, row_count: usize, lookups: &mut Lookups) {
-        if self.key_length != 1 || row_count < MIN_COLUMN_LENGTH {
+        if self.key_length > 2 || row_count < MIN_COLUMN_LENGTH {
             return self.search_rows(batch.iterate_rows().map(|row| (0, row)), lookups);
         }
         run_vectorized(
             #[inline(always)]
             || {
-                lookups.fold_keys(&self.parts, batch, row_count);
+                if self.key_length == 2 {
+                    return self.search_halves(batch, row_count, lookups);
+                }
+                lookups.fold_keys(&self.parts, batch, row_count, 0);
                 self.search_keys::<false>(row_count, &[], lookups);
             },
         );
@@ -283,7 +306,7 @@ impl MaskedTable {
         run_vectorized(
             #[inline(always)]
             || {
-                lookups.fold_keys(&self.parts, batch, row_count);
+                lookups.fold_keys(&self.parts, batch, row_count, 0);
                 if rows.len() < row_count {
                     let keys = &mut lookups.keys[..];
                     (rows.iter().enumerate())
@@ -301,7 +324,7 @@ impl MaskedTable {
         lookups: &mut Lookups,
     ) {
         let values = reserve_buffer(&mut lookups.values, queries.len());
-        specialize_constant!(self.key_length, LENGTH in 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 => {
+        specialize_constant!(self.key_length, LENGTH in 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 => {
             if LENGTH == 0 {
                 return (values.iter_mut().zip(queries)).for_each(|(value, (tag, row))| *value = self.find_value(tag, row));
             }
@@ -319,6 +342,46 @@ impl MaskedTable {
                 *value = select_value(&pair[..=LENGTH], Some(tag), &key, select_value(&pair[LENGTH + 1..], Some(tag), &key, 0));
             }
         })
+    }
+
+    #[inline(always)]
+    fn fold_halves(&self, row: &[u64]) -> [u64; 2] {
+        let (first, second) = self.parts.split_at(self.first_part_count);
+        [fold_key(first, row), fold_key(second, row)]
+    }
+
+    /// Does the work of `guess_values` for keys of two words.
+    #[inline(always)]
+    fn search_halves(&self, batch: RowBatch, count: usize, lookups: &mut Lookups) {
+        let (first_parts, second_parts) = self.parts.split_at(self.first_part_count);
+        lookups.fold_keys(first_parts, batch, count, 0);
+        lookups.fold_keys(second_parts, batch, count, 1);
+        let (first, second) = (&lookups.keys[..count], &lookups.keys[count..][..count]);
+        let (pairs, shift) = (self.buckets.as_chunks::<6>().0, self.shift + 1);
+        let indexes = reserve_buffer(&mut lookups.pair_indexes, count);
+        let values = reserve_buffer(&mut lookups.values, count);
+        for index in 0..count {
+            indexes[index] =
+                (hash_words(0, [first[index], second[index]].into_iter()) >> shift) as u32;
+        }
+        if self.buckets.len() > MAX_CACHED_WORD_COUNT {
+            for &index in &*indexes {
+                prefetch_element(&self.buckets, 6 * index as usize);
+                prefetch_element(&self.buckets, 6 * index as usize + 5);
+            }
+        }
+        for index in 0..count {
+            let (pair, key) = (
+                &pairs[indexes[index] as usize],
+                [first[index], second[index]],
+            );
+            values[index] = select_value(
+                &pair[..3],
+                None,
+                &key,
+                select_value(&pair[3..], None, &key, 0),
+            );
+        }
     }
 
     /// Overwrites the first `count` of `lookups.values` with guesses for those of `lookups.keys`.
@@ -376,6 +439,7 @@ impl MaskedTable {
     pub fn find_value(&self, tag: u32, row: &[u64]) -> u32 {
         match self.key_length {
             1 => self.find_key(tag, [fold_key(&self.parts, row)].into_iter()),
+            2 => self.find_key(tag, self.fold_halves(row).into_iter()),
             _ => self.find_key(tag, self.parts.iter().map(|part| part.read_bits(row))),
         }
     }
@@ -404,6 +468,7 @@ impl MaskedTable {
             SmallVec::<[u64; 8]>::from_slice(&[u64::from(tag) << 32 | u64::from(value)]);
         match self.key_length {
             1 => bucket.push(fold_key(&self.parts, row)),
+            2 => bucket.extend(self.fold_halves(row)),
             _ => bucket.extend(self.parts.iter().map(|part| part.read_bits(row))),
         }
         self.insert_bucket(&bucket);
@@ -429,10 +494,8 @@ mod tests {
     fn a_guess_is_the_value_of_its_key_or_0_and_most_find_their_entry() {
         let random = &mut fastrand::Rng::with_seed(0);
         for (stride, tag_count) in itertools::iproduct!(1..7, [1, 3]) {
-            for is_sparse in [false, true] {
-                let mask = Vec::from_iter(
-                    (0..stride).map(|_| random.u64(..) >> (50 * u8::from(is_sparse))),
-                );
+            for shift in [0, 25, 50] {
+                let mask = Vec::from_iter((0..stride).map(|_| random.u64(..) >> shift));
                 let words =
                     Vec::from_iter((0..stride * 3000).map(|_| random.u64(..3) << random.u8(..12)));
                 let (batch, rows) = (

@@ -73,6 +73,7 @@ mod tla_results;
 mod tla_search;
 mod tla_tools;
 mod tla_traces;
+mod tlc;
 mod token_workers;
 mod tutorial;
 mod user_files;

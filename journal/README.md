@@ -75,6 +75,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [TLA+ evaluation](design/tla-evaluation.md) | Both evaluators share one definition of errors and laziness |
 | [Transition tables](design/transition-tables.md) | Tables over batches of rows answer before the decision trees |
 | [Bags](design/bags.md) | A flag per message and count, and operators that read only the entries that matter |
+| [Splitting](design/splitting.md) | Guards that read no state go first, and a shared conjunct no longer makes one rule |
 | [Flat TLA+ speed](design/flat-tla-speed.md) | Fewer lookups for each state on one thread |
 | [Canonical forms](design/canonical-forms.md) | Permutations as conditional swaps, one vector for the digest of an orbit, and a filter that keeps the least origin |
 | [Thread scaling](design/thread-scaling.md) | A thread expands the states that it has generated |

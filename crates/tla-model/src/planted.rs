@@ -37,6 +37,10 @@ pub enum PlantedFault {
     UncomparedKeys,
     /// A fold skips the keys for which its operator uses the accumulator.
     SkippedKey,
+    /// A guard is hoisted over conjuncts that no earlier rule evaluates.
+    UncoveredGuard,
+    /// The parts of a split conjunction lack its last conjunct.
+    DroppedConjunct,
 }
 
 #[cfg(feature = "planted-faults")]

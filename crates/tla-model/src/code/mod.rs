@@ -4,6 +4,7 @@
 pub mod access_path;
 pub mod nodes;
 pub mod order_sites;
+pub mod signature;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,6 +1,7 @@
 //! The compiled formulas of a specification.
 
 pub mod handlers;
+pub mod hoisting;
 pub mod profile;
 
 use std::ops::Range;
@@ -15,6 +16,7 @@ use crate::code::{Closure, Code, NodeKind, Rule};
 use crate::compiler::Compiler;
 use crate::evaluator::Asymmetries;
 use crate::evaluator::{Evaluator, MistakeLog};
+use crate::planted::PlantedFault;
 use crate::temporal::fair_rules::restrict_rule;
 use crate::temporal::{TemporalChecks, compile_temporal_checks};
 use crate::value::{Group, MAX_GROUP_ORDER, Store, Value, import_value};
@@ -23,6 +25,8 @@ use profile::SourceLabels;
 
 /// Existential quantifiers are not expanded to more rules than this.
 const MAX_RULE_COUNT: usize = 4096;
+/// The same within the first conjunct of a rule.
+const MAX_CONJUNCT_INSTANCE_COUNT: usize = 64;
 
 /// Two states are duplicates if they agree in `variables` and in the values of `expressions`.
 pub struct View {
@@ -203,12 +207,13 @@ pub fn compile_system(
         if !has_ordered_successors {
             rules = rules.iter().flat_map(split_handlers).collect();
         }
-        match splits_handlers {
-            true => (rules.iter())
-                .flat_map(|rule| split_guarded_handlers(rule, specification))
-                .collect(),
-            false => rules,
+        if splits_handlers {
+            let split_guards = |rule| split_guarded_handlers(rule, specification);
+            rules = rules.iter().flat_map(split_guards).collect();
         }
+        (rules.into_iter())
+            .flat_map(|rule| split_first_conjunct(evaluator, rule))
+            .collect::<Vec<_>>()
     };
     let mut rules = split_action(&mut evaluator, next.into());
     let has_excluded_rules = options.is_for_sets && !system.action_constraints.is_empty();
@@ -347,6 +352,44 @@ fn split_rule(evaluator: &mut Evaluator, mut rule: Rule, max_count: usize, rules
             rule.definitions.extend(find_callee(&code));
             rules.push(rule);
         }
+    }
+}
+
+/// Splits `(A \/ B) /\ C` into rules that keep the name of `rule`, and the order of its successors.
+fn split_first_conjunct(evaluator: &mut Evaluator, rule: Rule) -> Vec<Rule> {
+    let NodeKind::Builtin(Builtin::And, conjuncts) = &rule.action.code.kind else {
+        return vec![rule];
+    };
+    let Some((first, others)) = conjuncts.split_first().filter(|it| is_disjunction(it.0)) else {
+        return vec![rule];
+    };
+    let (mut disjunction, mut parts) = (rule.clone(), Vec::new());
+    disjunction.action.code = first.clone();
+    split_rule(
+        evaluator,
+        disjunction,
+        MAX_CONJUNCT_INSTANCE_COUNT,
+        &mut parts,
+    );
+    let others = &others[..others.len() - usize::from(PlantedFault::DroppedConjunct.is_planted())];
+    for part in &mut parts {
+        part.definitions.clone_from(&rule.definitions);
+        part.action.code = create_builtin(
+            Builtin::And,
+            [std::slice::from_ref(&part.action.code), others].concat(),
+        );
+    }
+    parts
+}
+
+/// Whether `code` is a disjunction of actions.
+fn is_disjunction(code: &Code) -> bool {
+    match &code.kind {
+        NodeKind::Deferred(_, body) | NodeKind::Scope(_, body) | NodeKind::Action(_, body) => {
+            is_disjunction(body)
+        }
+        NodeKind::Builtin(Builtin::Or, disjuncts) => disjuncts.iter().all(|it| it.facts.has_primes),
+        _ => false,
     }
 }
 

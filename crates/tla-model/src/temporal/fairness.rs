@@ -10,10 +10,10 @@ use rustc_hash::FxHashMap;
 
 use super::fair_rules::{list_weaker_actions, require_inclusion, restrict_rule};
 use super::late_guards::find_guarded_part;
-use super::signature::SignatureWriter;
 use super::{TemporalChecks, add_predicate};
 use crate::code::Rule;
 use crate::code::nodes::{create_builtin, create_constant, create_node, remove_caches};
+use crate::code::signature::SignatureWriter;
 use crate::code::{Closure, Code, Node, NodeKind};
 use crate::compiler::Compiler;
 use crate::evaluator::Evaluator;

@@ -5,7 +5,6 @@ mod fairness;
 mod late_guards;
 mod normal_form;
 mod pattern;
-mod signature;
 
 use fleetcheck_model::{CycleQuery, Fairness, Instance, QueryKind, StateCondition};
 use fleetcheck_tla::{Behavior, Builtin, Diagnostic, Result, Specification, Temporal};

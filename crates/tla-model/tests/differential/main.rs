@@ -8,6 +8,7 @@ mod nesting;
 mod orbits;
 mod productions;
 mod regressions;
+mod splitting;
 mod symmetry;
 mod tables;
 

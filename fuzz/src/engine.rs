@@ -27,7 +27,7 @@ pub const REPORT: Target = Target {
     check_input: check_report,
 };
 
-/// A replaced manifest or segment changes nothing. An input is a byte that selects the file, and
+/// A replaced manifest or file of a chain changes nothing. An input is a byte that selects the file, and
 /// its contents.
 pub const CHECKPOINT: Target = Target {
     name: "checkpoint",

@@ -1,5 +1,6 @@
 //! Fuzz targets. libFuzzer and the seeded tests run the same checks; see `README.md`.
 
+mod block;
 mod engine;
 mod language;
 mod pluscal;
@@ -7,6 +8,7 @@ mod tla;
 
 use fleetcheck_cluster::fuzzing::{generate_frames, read_frames};
 
+pub use block::BLOCK;
 pub use engine::{BATCH, CHECKPOINT, REPORT, TUNING};
 pub use language::{FRONT_END, SCHEDULE, SEARCH};
 pub use pluscal::PLUSCAL;
@@ -20,8 +22,8 @@ pub struct Target {
     pub check_input: fn(&[u8]) -> String,
 }
 
-pub const TARGETS: [Target; 10] = [
-    BATCH, CHECKPOINT, FRAMES, FRONT_END, PLUSCAL, REPORT, SCHEDULE, SEARCH, TLA, TUNING,
+pub const TARGETS: [Target; 11] = [
+    BATCH, BLOCK, CHECKPOINT, FRAMES, FRONT_END, PLUSCAL, REPORT, SCHEDULE, SEARCH, TLA, TUNING,
 ];
 
 pub const FRAMES: Target = Target {

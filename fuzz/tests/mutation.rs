@@ -1,7 +1,8 @@
 //! Runs each target on seeded mutations of its valid inputs, without coverage feedback.
 
 use fleetcheck_fuzz::{
-    BATCH, CHECKPOINT, FRAMES, FRONT_END, PLUSCAL, REPORT, SCHEDULE, SEARCH, TLA, TUNING, Target,
+    BATCH, BLOCK, CHECKPOINT, FRAMES, FRONT_END, PLUSCAL, REPORT, SCHEDULE, SEARCH, TLA, TUNING,
+    Target,
 };
 use fleetcheck_testkit::mutation::{mutate_bytes, mutate_model, mutate_text};
 use fleetcheck_testkit::seeds::{Statistics, check_seeds};
@@ -85,6 +86,11 @@ fn a_mutated_frame_is_refused_or_decoded() {
 #[test]
 fn a_mutated_batch_stops_the_search_or_changes_nothing() {
     check_mutants(&BATCH, mutate_bytes, 80, 2).assert_cases_occur(&["Accepted", "Refused"]);
+}
+
+#[test]
+fn a_mutated_block_is_refused_or_has_ascending_states() {
+    check_mutants(&BLOCK, mutate_bytes, 100, 200).assert_cases_occur(&["Accepted", "Refused"]);
 }
 
 #[test]

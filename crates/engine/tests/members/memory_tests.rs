@@ -7,6 +7,7 @@ use fleetcheck_testkit::members::models::{FAILING_LIVENESS, create_counters, cre
 use fleetcheck_testkit::members::{Cluster, search_alone};
 
 use crate::disk_tests::{DAMAGES, damage_files, resume_search, save_levels};
+use crate::flat_tests::create_viewed_problem;
 use crate::loss_tests::lose_members_in_every_round;
 
 /// 2^18 states of 6 words, of which each depends on one counter.
@@ -60,6 +61,26 @@ fn a_loss_in_any_round_keeps_the_result_of_cold_shards() {
     lose_members_in_every_round(&problem);
     problem.tuning.rebalance_threshold = Some(200);
     assert!(lose_members_in_every_round(&problem).contains("rebalancing"));
+}
+
+/// Each insertion becomes a delta, so the merge alone finds the duplicates and their least origins.
+#[test]
+fn cold_shards_keep_the_least_origins() {
+    let mut problem = create_viewed_problem(18);
+    let expected = search_alone(&problem);
+    problem.hooks.spill_threshold = Some(0);
+    (problem.hooks.enabled).extend([
+        Hook::RandomPieces,
+        Hook::RandomCodecs,
+        Hook::ClearDictionaries,
+    ]);
+    problem.full_width = true;
+    let mut cluster = Cluster::new(&problem, 3);
+    cluster.is_copying = true;
+    cluster.run_levels(12);
+    cluster.remove_member(1);
+    cluster.expect_result(&expected);
+    assert!(count_summary_files(&cluster) > 0);
 }
 
 #[test]

@@ -33,6 +33,7 @@ pub struct Engine {
     driver: Mutex<Driver>,
     compiled: Arc<CompiledProblem>,
     memory: Arc<MemoryLease>,
+    memory_limit: u64,
     batches: Arc<BatchStore>,
     directory: Option<Arc<RunDirectory>>,
     chunks: Arc<ChunkQueue>,
@@ -84,6 +85,7 @@ impl Engine {
             batches,
             directory,
             chunks,
+            memory_limit: resources.memory_limit,
             is_stealing: AtomicBool::new(false),
         })
     }
@@ -273,6 +275,8 @@ impl Participant for Engine {
             is_handed_over: false,
             memory_bytes: measure_anonymous_bytes(),
             disk_bytes: (self.directory.as_ref()).map_or(0, |directory| directory.get_used_bytes()),
+            memory_limit: self.memory_limit,
+            disk_limit: (self.directory.as_ref()).map_or(0, |directory| directory.limit),
             ..progress
         }
     }

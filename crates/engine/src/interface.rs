@@ -128,6 +128,11 @@ pub struct Progress {
     pub memory_bytes: u64,
     /// The size of this member's files.
     pub disk_bytes: u64,
+    /// The limits of the two, or 0. They are not stored with a stopped run.
+    #[serde(skip)]
+    pub memory_limit: u64,
+    #[serde(skip)]
+    pub disk_limit: u64,
     /// This member owns no shard.
     pub is_handed_over: bool,
     /// In a simulation, and in a search once random walks beside it have found a violation.

@@ -108,6 +108,7 @@ pub struct WorkerMetrics {
     pub owned_state_count: u128,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
+    pub disk_limit: u64,
     /// Bytes of batches and stolen chunks, forwarded ones included.
     pub sent_bytes: u64,
     pub received_bytes: u64,

@@ -21,7 +21,7 @@ pub enum Importance {
 
 pub struct RunDirectory {
     pub path: PathBuf,
-    limit: u64,
+    pub limit: u64,
     file_sizes: Mutex<HashMap<PathBuf, u64>>,
     used_bytes: AtomicU64,
     /// Deletes optional data.

@@ -1,6 +1,7 @@
 //! Progress on stderr: one updating line on a terminal, plain periodic lines elsewhere.
 
 mod history;
+mod usage;
 
 use std::collections::BTreeSet;
 use std::io::IsTerminal;
@@ -181,10 +182,13 @@ pub fn summarize_run(run: &Run, live: &LiveStatus) -> (Progress, ClusterProgress
         );
     };
     let workers = (live.workers.iter()).filter(|worker| worker.state == WorkerState::Active);
-    let progress = add_worker_usage(
-        &active.progress,
-        workers.clone().map(|worker| &worker.metrics),
-    );
+    let progress = Progress {
+        memory_limit: (workers.clone()).fold(0, |sum, it| it.memory_limit.saturating_add(sum)),
+        ..add_worker_usage(
+            &active.progress,
+            workers.clone().map(|worker| &worker.metrics),
+        )
+    };
     let memory_usages = workers.map(|worker| (worker.node, worker.metrics.memory_bytes));
     let cluster = ClusterProgress {
         fullest_node: memory_usages.max_by_key(|&(_, memory_bytes)| memory_bytes),
@@ -200,7 +204,8 @@ fn add_worker_usage<'a>(
 ) -> Progress {
     Progress {
         memory_bytes: workers.clone().map(|metrics| metrics.memory_bytes).sum(),
-        disk_bytes: workers.map(|metrics| metrics.disk_bytes).sum(),
+        disk_bytes: workers.clone().map(|metrics| metrics.disk_bytes).sum(),
+        disk_limit: workers.fold(0, |sum, metrics| metrics.disk_limit.saturating_add(sum)),
         ..progress.clone()
     }
 }
@@ -323,11 +328,8 @@ fn format_progress(
     if let Some(forecast) = format_forecast(progress, history) {
         text += &format!(", {forecast}");
     }
-    if progress.memory_bytes > 0 {
-        text += &format!(", {}", HumanBytes(progress.memory_bytes));
-    }
-    if progress.disk_bytes > 0 {
-        text += &format!(", {} on disk", HumanBytes(progress.disk_bytes));
+    for usage in usage::list_usages(progress) {
+        text += &format!(", {usage}");
     }
     if let Some(cluster) = cluster {
         if let Some((node, memory_bytes)) = &cluster.fullest_node {

@@ -360,6 +360,7 @@ impl RunSlot {
         metrics.owned_state_count = progress.owned_state_count;
         metrics.memory_bytes = progress.memory_bytes;
         metrics.disk_bytes = progress.disk_bytes;
+        metrics.disk_limit = progress.disk_limit;
         Some(progress)
     }
 }

@@ -27,7 +27,7 @@ permutation changes, or through `CHOOSE`, `SetToSeq` or `ToString`.
 
 - **Proved.** Constants are evaluated. The [inferred types](hidden-errors.md) show that an operand has no permuted value, so its order is the same in every image. An integer extremum is unique. Then no site is left.
 - **Watched.** Whether `CHOOSE m \in messages : ...` is unique is a property of the reachable states, which no form shows. The evaluator already looks for ties, so the model for sets keeps those sites. A tie is
-  reported as an overflow of the layout. The next lowering samples that state, finds the tie, and names its line as the reason to stay flat. That needed no new kind of failure in the engine.
+  reported as an overflow of the layout. The hint for the next lowering names its line as the reason to stay flat. That needed no new kind of failure in the engine.
   A search on sets that ends has evaluated every state without a tie. The result keeps the assumption, so that it does not depend on the space.
 
 Whether an evaluation *fails* can still differ, because a quantifier stops at its first witness. Sets evaluate every image. The flat search [watches the skipped elements](hidden-errors.md), and
@@ -44,4 +44,4 @@ only if no tie exists, which the flat search knows only at its end. It keeps its
 | Test | Reaches |
 |---|---|
 | `orbits::every_orbit_has_the_weight_of_the_group` compares the weights of all states with the interpreter's permutation of values | 46 of 48 random specifications. A planted omission of two elements fails it |
-| `random_spaces::a_symmetry_gives_one_result_in_both_spaces` compares verdicts, counts, digests, coverage and schedules | Of 60: 14 proved, 3 watched, 7 violations, 1 skipped error, and 13 with a named asymmetry. Counting every `CHOOSE` as proved fails it |
+| `random_spaces::a_symmetry_gives_one_result_in_both_spaces` compares verdicts, counts, digests, coverage and schedules | Of 60: 14 proved, 3 watched, 26 violations, 1 skipped error, and 13 with a named asymmetry. Counting every `CHOOSE` as proved fails it |

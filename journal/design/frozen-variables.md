@@ -17,6 +17,11 @@ A view that hides a history variable or a step counter kept a search flat, with 
 The [analysis of hidden reads](hidden-errors.md) shows that only their own assignments read the hidden variables, and that whether such an assignment fails does not depend on their values. So states with equal
 views are bisimilar, including their failures, and the frozen state is one of them: each frozen value has the inferred type of its variable. An `e` that may fail on visible values is still evaluated, and then discarded.
 
+A type invariant usually covers the hidden variables too. Its conjunct `v \in S` is no read if the inferred type of `v` lies within `S`, by the forms `Nat`, `Seq`, `SUBSET`, products, and sets of records and functions.
+
+Two more cases were designed and not built: `[][A]_vars` with a hidden variable in `vars`, and an increment without a static bound. Both could be checked in a stronger form, with a second search if the interpreter does not confirm a failure. The walks and the
+bounded search would each need that fallback too.
+
 The view stays in these cases, each of which would differ:
 
 - An item is no variable. It can fail, and is part of the digest.
@@ -28,6 +33,6 @@ Liveness under a view is still refused: a subscript that has a hidden variable m
 
 ## Tests
 
-`random_spaces::a_dropped_view_gives_the_result_of_a_search_of_views` compares both spaces with a search that keeps the view. Of 60 specifications, 16 are verified or repeated on sets, 11 have equal
-counterexamples, and 6 name a hidden read. Every state of these small searches is also compared with the interpreter on the original specification.
+`random_spaces::a_dropped_view_gives_the_result_of_a_search_of_views` compares both spaces with a search that keeps the view. Of 60 specifications, 14 are verified on sets, 31 have a
+violation in both spaces, and 13 name a hidden read. Every state of these small searches is also compared with the interpreter on the original specification.
 Two planted bugs failed the test: an omitted evaluation of a value that may fail, and hidden operands that never count as reads.

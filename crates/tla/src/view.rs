@@ -108,10 +108,10 @@ impl Specification {
         let named = [
             &self.constraints,
             &self.action_constraints,
-            &self.invariants,
             &self.action_properties,
         ];
-        let formulas = Vec::from_iter(named.into_iter().flatten().map(|it| &it.formula));
+        let mut formulas = self.split_invariants().1;
+        formulas.extend(named.into_iter().flatten().map(|it| &it.formula));
         finder.list_assignments(&behavior.next)?;
         (formulas
             .iter()
@@ -123,7 +123,7 @@ impl Specification {
 }
 
 /// Returns the variable that `node` is.
-fn get_variable(node: &Expr) -> Option<VariableId> {
+pub(crate) fn get_variable(node: &Expr) -> Option<VariableId> {
     match &node.kind {
         ExprKind::Variable(variable) => Some(*variable),
         ExprKind::Builtin(Builtin::MappedVariable, operands) => get_variable(&operands[0]),

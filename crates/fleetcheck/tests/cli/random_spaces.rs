@@ -101,6 +101,17 @@ const HIDDEN_VARIABLES: [(&str, &[&str]); 7] = [
     ("{}", &[r"ghost \cup {count}", r"ghost \cup {count = 2}"]),
 ];
 
+/// By entry of [`HIDDEN_VARIABLES`], sets for a type invariant. The second one lacks a value.
+const HIDDEN_TYPES: [[&str; 2]; 7] = [
+    ["Nat", "0..2"],
+    [r"Seq(Nodes \X (Docs \cup {None}))", r"Seq(Nodes \X {None})"],
+    ["SUBSET [node : Nodes, doc : Docs]", "SUBSET [node : Nodes]"],
+    ["[Nodes -> Nat]", "[Nodes -> 0..1]"],
+    [r"{None} \cup Nodes \cup (Nodes \X Docs)", r"Nodes \X Docs"],
+    ["Nat", "0..1"],
+    ["SUBSET Nat", "SUBSET {0}"],
+];
+
 fn generate_action(random: &mut StdRng, ghost_updates: &[&str]) -> String {
     let mut updates =
         (UPDATES.into_iter().chain([("ghost", ghost_updates)])).map(|(name, values)| match random
@@ -115,9 +126,13 @@ fn generate_action(random: &mut StdRng, ghost_updates: &[&str]) -> String {
 
 fn generate_sandbox(seed: u64, has_view: bool) -> Sandbox {
     let random = &mut StdRng::seed_from_u64(seed);
-    let (ghost, ghost_updates) = match has_view {
-        true => *HIDDEN_VARIABLES.choose(random).unwrap(),
-        false => ("0", &["0"][..]),
+    let index = seed as usize % HIDDEN_VARIABLES.len();
+    let ((ghost, ghost_updates), ghost_type) = match has_view {
+        true => (
+            HIDDEN_VARIABLES[index],
+            HIDDEN_TYPES[index][usize::from(random.random_ratio(1, 5))],
+        ),
+        false => (("0", &["0"][..]), "Nat"),
     };
     let actions = (0..4).map(|index| {
         format!(
@@ -136,6 +151,7 @@ Init == /\ count = 0 /\ owner {owner} /\ task = [n \in Nodes |-> Idle] /\ mail =
 {actions}
 Next == \E n \in Nodes : \/ \E d \in Docs : Act0(n, d) \/ Act1(n, d)
                          \/ \E d \in Docs \ {{task[n].doc}} : Act2(n, d) \/ Act3(n, d)
+Typed == count \in 0..2 /\ ghost \in {ghost_type}
 Safe == \A n \in Nodes, d \in Docs : {} \/ ~Small \/ count < {}"#,
         invariant.join(r" \/ "),
         random.random_range(1..4)
@@ -148,7 +164,7 @@ Safe == \A n \in Nodes, d \in Docs : {} \/ ~Small \/ count < {}"#,
         (false, _) => format!("SYMMETRY {group}"),
     };
     let config = format!(
-        "INIT Init NEXT Next INVARIANT Safe CONSTRAINT Small {reductions} {property} CHECK_DEADLOCK FALSE
+        "INIT Init NEXT Next INVARIANTS Typed Safe CONSTRAINT Small {reductions} {property} CHECK_DEADLOCK FALSE
 CONSTANTS Nodes = {{a, b, c}} Docs = {{x, y}} None = None First = b"
     );
     create_sandbox(&body, &config)

@@ -401,6 +401,25 @@ fn an_error_on_an_element_that_a_fold_skips_is_found() {
 }
 
 #[test]
+fn a_late_tie_on_sets_names_its_line() {
+    let formula = r"(CHOOSE node \in members : TRUE) \in Nodes";
+    for config in [
+        "NEXT Step INVARIANT Formula",
+        "NEXT Step CONSTRAINT Formula",
+        "NEXT Guarded",
+    ] {
+        let sandbox = create_late_sandbox(formula, config);
+        let output = sandbox.run_command("check Main.tla --space sets", 2);
+        assert_contains(&output.stderr, "Main.tla:7: the SYMMETRY may not hold");
+        let unique = create_late_sandbox(&formula.replace("TRUE", "node = owner"), config);
+        assert_eq!(
+            check_main(&unique, "--space sets", 0)["execution"]["space"],
+            "sets"
+        );
+    }
+}
+
+#[test]
 fn only_a_confirmed_result_excludes_an_error_in_every_state() {
     for (config, is_qualified) in [(UNBOUNDED, true), (BOUNDED, false)] {
         let output = create_symmetric_sandbox("TRUE", config).run_command("check Main.tla", 0);
@@ -732,6 +751,68 @@ fn a_hidden_value_that_decides_whether_an_assignment_fails_is_a_doubt() {
         ("= 0", r"IF UNCHANGED ticks THEN 1 \div 0 ELSE 0", "ghost"),
     ] {
         assert_eq!(find_ghost_doubt(initial, first, second), Some(5), "{first}");
+    }
+}
+
+#[test]
+fn a_type_invariant_on_a_hidden_variable_is_a_doubt_unless_its_type_proves_it() {
+    let records = r#"[op : {"add"}, at : 0..2] \cup [op : {"none"}] \cup {None}"#;
+    let choice = r#"IF count = 0 THEN [op |-> "none"] ELSE [op |-> "add", at |-> count]"#;
+    for (initial, update, set, is_proved) in [
+        ("0", "ghost + count", "Nat", true),
+        ("0", "ghost + ticks'", "Nat", false),
+        ("90000", "ghost - 1", "Nat", false),
+        ("0", "ghost - 1", "Int", true),
+        ("0", "ghost + 1", "0..90000", false),
+        (
+            "<<>>",
+            r#"Append(ghost, <<"add", count>>)"#,
+            r"Seq(STRING \X (0..2))",
+            true,
+        ),
+        (
+            "<<>>",
+            "IF ticks = 90000 THEN <<3>> ELSE <<count>>",
+            "Seq(0..2)",
+            false,
+        ),
+        ("{}", r"ghost \cup {ticks}", "SUBSET Nat", true),
+        (
+            "<<0, 0>>",
+            "[ghost EXCEPT ![1] = @ + 1]",
+            "[1..2 -> Nat]",
+            true,
+        ),
+        (
+            "<<0, 0>>",
+            "IF ticks = 90000 THEN <<0>> ELSE ghost",
+            "[1..2 -> Nat]",
+            false,
+        ),
+        ("None", choice, records, true),
+        (
+            "None",
+            r#"IF ticks = 90000 THEN [op |-> "del"] ELSE None"#,
+            records,
+            false,
+        ),
+        (
+            "None",
+            "IF ticks = 90000 THEN [a |-> 1] ELSE None",
+            r#"{None, "none"} \cup [a : Nat]"#,
+            false,
+        ),
+    ] {
+        let body = format!(
+            r"INSTANCE Integers INSTANCE Sequences CONSTANT None VARIABLES count, ticks, ghost
+Init == count = 0 /\ ticks = 0 /\ ghost = {initial}
+Next == count' = (IF count < 2 THEN count + 1 ELSE 0) /\ ticks' = ticks + 1 /\ ghost' = {update}
+TypeOK == count \in 0..2 /\ ghost \in {set}  View == count"
+        );
+        let config = "INIT Init NEXT Next INVARIANT TypeOK VIEW View CONSTANT None = None";
+        let result = check_main(&create_sandbox(&body, config), "--allow view", 0);
+        assert_eq!(result["doubts"].is_null(), is_proved, "{update} in {set}");
+        assert_eq!(result["bounds"]["assumptions"][0].is_null(), is_proved);
     }
 }
 

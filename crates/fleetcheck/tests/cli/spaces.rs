@@ -176,11 +176,11 @@ Unfair == Init /\ [][Next]_owner /\ WF_<<owner, log>>(Next \/ (log' = <<1>> /\ U
     for (config, reason) in [
         (
             "INIT Init NEXT Pick SYMMETRY Symmetry",
-            "has a CHOOSE among permuted values; sets can run with --symmetry off\n",
+            "has a CHOOSE among permuted values; sets may run with --symmetry off\n",
         ),
         (
             "INIT Init NEXT Next VIEW Length",
-            "depends on `owner`, all or part of which the VIEW hides; sets can run with --view off\n",
+            "depends on `owner`, all or part of which the VIEW hides; sets may run with --view off\n",
         ),
         (
             "SPECIFICATION Unfair PROPERTY Returns",
@@ -190,7 +190,7 @@ Unfair == Init /\ [][Next]_owner /\ WF_<<owner, log>>(Next \/ (log' = <<1>> /\ U
             "INIT Init NEXT Next PROPERTY KeepsMoving",
             "has a condition on steps",
         ),
-        ("INIT Init NEXT Grow", "did not find all values"),
+        ("INIT Init NEXT Grow", "did not find all values of `log`"),
         ("INIT InitMany NEXT Grow", "has 70000 initial states"),
     ] {
         sandbox.write_file("Pair.cfg", format!("CONSTANT Owners = {{a, b}} {config}"));

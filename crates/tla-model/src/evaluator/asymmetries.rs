@@ -32,13 +32,19 @@ pub struct Asymmetries {
     /// an error that an evaluation skips.
     tie_remarks: Arc<[String]>,
     ignores_skipped_errors: bool,
-    /// An asymmetry is [`Fault::Overflow`] instead of a remark, which makes the next lowering sample its state.
+    /// An asymmetry is [`Fault::Overflow`] instead of a remark, so that the search starts again.
     pub is_fatal: bool,
+    /// Describes the last such asymmetry.
+    pub fatal_tie: Option<String>,
 }
 
 fn format_remark(specification: &Specification, span: Span, cause: &str) -> String {
     let message = format!("the SYMMETRY may not hold, because this line {cause}");
     (specification.create_doubt(DoubtName::Symmetry, span, message)).encode_remark()
+}
+
+fn describe_remark(remark: &str) -> Option<String> {
+    Doubt::decode_remark(remark).map(|it| format!("{}:{}: {}", it.file, it.line, it.message))
 }
 
 impl Asymmetries {
@@ -85,6 +91,7 @@ impl Asymmetries {
             tie_remarks,
             ignores_skipped_errors,
             is_fatal: false,
+            fatal_tie: None,
             group: Arc::new(group.clone()),
             sites: Arc::new(sites.chain([unnamed_site]).collect()),
             remarks: constant.map(describe_constant).into_iter().collect(),
@@ -133,7 +140,7 @@ impl Asymmetries {
             .remarks
             .iter()
             .find(|it| self.tie_remarks.contains(it))?;
-        Doubt::decode_remark(remark).map(|it| format!("{}:{}: {}", it.file, it.line, it.message))
+        describe_remark(remark)
     }
 
     /// No decision tree may exist yet.
@@ -232,6 +239,7 @@ impl Evaluator {
             }
             let asymmetries = &mut self.asymmetries;
             if asymmetries.is_fatal {
+                asymmetries.fatal_tie = describe_remark(&asymmetries.sites[&register]);
                 return Err(Fault::Overflow);
             }
             asymmetries.asymmetric_registers.push(register);

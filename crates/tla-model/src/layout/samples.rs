@@ -34,7 +34,7 @@ impl Samples {
         self.0.keys().copied()
     }
 
-    pub(super) fn count_late_values(&self) -> usize {
+    pub fn count_late_values(&self) -> usize {
         self.0.values().filter(|&&is_early| !is_early).count()
     }
 

@@ -91,7 +91,7 @@ fn list_segments(system: &System, names: &mut Vec<String>) -> Vec<Vec<usize>> {
 }
 
 pub fn describe_asymmetry(cause: String) -> String {
-    format!("{cause}; sets can run with --symmetry off")
+    format!("{cause}; sets may run with --symmetry off")
 }
 
 fn raise_headroom(percent: usize) -> usize {
@@ -198,6 +198,13 @@ impl LayoutSamples {
                 system.fair_rule_locations[fair_rule?]
             ))
         })
+    }
+
+    /// Returns the name of the variable with the most late values.
+    pub fn find_growing_variable(&self) -> Option<&str> {
+        let counts = self.samples.iter().map(Samples::count_late_values);
+        let (count, name) = counts.zip(&self.request.names).max()?;
+        (count > 0).then_some(name)
     }
 
     pub fn has_late_values(&self) -> bool {

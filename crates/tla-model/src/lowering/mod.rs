@@ -8,7 +8,7 @@ mod sampling;
 
 use std::sync::Arc;
 
-use fleetcheck_model::{CancellationToken, FailureId, Model};
+use fleetcheck_model::{CancellationToken, Expander, Expansion, FailureId, Model};
 use fleetcheck_tla::{Diagnostic, Result, Specification, State};
 use rustc_hash::FxHashSet;
 
@@ -27,6 +27,8 @@ use sampling::{Sampler, list_successors};
 const MAX_WIDENING_COUNT: usize = 64;
 /// The hint after a state has exceeded overflow areas that cannot grow.
 const SIZE_LIMIT_HINT: &str = "size limit";
+/// Begins the hint after a search on sets has met a tie. The rest describes that.
+const TIE_HINT_PREFIX: &str = "tie: ";
 /// After this many overflows, the layout is open.
 const MAX_CLOSED_ATTEMPTS: usize = 12;
 /// Each is added to a set by itself, so sets gain nothing on more start states.
@@ -135,7 +137,16 @@ pub fn lower_specification(
         let cause = (order > MAX_COUNTED_ORDER).then(|| {
             format!("the SYMMETRY has {order} permutations, and the limit is {MAX_COUNTED_ORDER}")
         });
-        (cause.or_else(|| evaluator.asymmetries.find_known_tie())).map(describe_asymmetry)
+        (cause.or_else(|| evaluator.asymmetries.find_known_tie()))
+            .or_else(|| {
+                Some(
+                    options
+                        .layout_hint
+                        .strip_prefix(TIE_HINT_PREFIX)?
+                        .to_owned(),
+                )
+            })
+            .map(describe_asymmetry)
     });
     let is_learnable = obstacle.is_none();
     let mut sampled_obstacle = None;
@@ -217,6 +228,10 @@ pub fn lower_specification(
     if options.stop.is_cancelled() {
         return Err(describe_fault(Fault::Stopped));
     }
+    let growing_variable = (open_samples
+        .as_ref()
+        .and_then(LayoutSamples::find_growing_variable))
+    .map_or("the variables".to_owned(), |name| format!("`{name}`"));
     let has_late_values = open_samples
         .as_ref()
         .is_some_and(LayoutSamples::has_late_values);
@@ -236,9 +251,9 @@ pub fn lower_specification(
                     "a variable under a fairness condition has values of different kinds"
                         .to_owned(),
                 ),
-                false if assembly.has_open_layout() => {
-                    Some("a short search did not find all values of the variables".to_owned())
-                }
+                false if assembly.has_open_layout() => Some(format!(
+                    "a short search did not find all values of {growing_variable}"
+                )),
                 false => assembly.add_orbit_counting(&system, declared_count).err(),
             },
         );
@@ -256,7 +271,7 @@ fn describe_view_obstacle(specification: &Specification, stop: &CancellationToke
     let option = if specification.has_level_variable() {
         ""
     } else {
-        "; sets can run with --view off"
+        "; sets may run with --view off"
     };
     match specification.freeze_hidden_variables(stop) {
         Err((span, cause)) => format!("{}: {cause}{option}", specification.format_location(span)),
@@ -374,7 +389,14 @@ impl LoweredSpecification {
     /// Returns the hint for a layout that also holds the successors of `state`.
     pub fn widen_layout(&self, state: &[u64]) -> String {
         let mut expander = self.model.lock_expander();
+        if !self.system.counted_group.is_trivial() {
+            _ = expander.check_state(state, &mut []);
+            expander.expand_states(state, None, &mut Expansion::default(), &mut []);
+        }
         let machine = expander.get_machine();
+        if let Some(tie) = &machine.runner.evaluator.asymmetries.fatal_tie {
+            return format!("{TIE_HINT_PREFIX}{tie}");
+        }
         if state.len() == MAX_WORD_COUNT && machine.has_long_successor(state) {
             return SIZE_LIMIT_HINT.to_owned();
         }

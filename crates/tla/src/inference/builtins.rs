@@ -115,10 +115,10 @@ impl<'a> Inference<'a> {
         let mut facts = match builtin {
             // The variable may not be assigned yet.
             Prime => Facts {
-                value_type: (operands[0].value_type)
-                    .map_integers(Integers::convert_from_next_state),
+                value_type: self.infer_primed_type(&operands[0]),
                 variables: (operands[0].variables.iter().map(|it| (it.0, true))).collect(),
                 is_partial: true,
+                is_variable: false,
                 ..operands.swap_remove(0)
             },
             // `find_hidden_read` has shown that these two assign a hidden variable, and do not test it.
@@ -161,6 +161,16 @@ impl<'a> Inference<'a> {
             facts.constant = Some(node);
         }
         facts
+    }
+
+    /// The invariants do not bound the next state.
+    fn infer_primed_type(&self, operand: &Facts) -> Type {
+        let unprimed = match (&operand.variables[..], self.declared_types.is_empty()) {
+            (_, true) => operand.value_type.clone(),
+            (&[(variable, _)], _) if operand.is_variable => self.variable_types[variable].clone(),
+            _ => operand.value_type.map_integers(|_| Integers::Any),
+        };
+        unprimed.map_integers(Integers::convert_from_next_state)
     }
 
     fn is_constant_node(&self, node: &Expr) -> bool {

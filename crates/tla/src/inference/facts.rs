@@ -16,6 +16,8 @@ pub struct Facts<'a> {
     pub is_partial: bool,
     /// The variables that the expression may denote, and whether each is primed.
     pub variables: Vec<(VariableId, bool)>,
+    /// It always denotes the only one of those, unprimed.
+    pub is_variable: bool,
     /// A constant expression without free locals that has the same value.
     pub constant: Option<&'a Expr>,
 }

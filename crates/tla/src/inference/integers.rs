@@ -13,8 +13,11 @@ const MAX_EXCESS: i64 = 1 << 28;
 pub enum Integers {
     /// From the first to the second, inclusive.
     Range(i64, i64),
-    /// The magnitude exceeds `B(n)` by at most this.
-    Counter(i64),
+    Counter {
+        /// The magnitude exceeds `B(n)` by at most this.
+        excess: i64,
+        is_natural: bool,
+    },
     Any,
 }
 
@@ -27,14 +30,27 @@ impl Integers {
         }
     }
 
-    fn create_counter(excess: Option<i64>) -> Self {
-        (excess.filter(|&it| it <= MAX_EXCESS)).map_or(Self::Any, Self::Counter)
+    fn create_counter(excess: Option<i64>, is_natural: bool) -> Self {
+        (excess.filter(|&it| it <= MAX_EXCESS))
+            .map_or(Self::Any, |excess| Self::Counter { excess, is_natural })
+    }
+
+    /// Whether no value is negative.
+    pub fn is_natural(self) -> bool {
+        matches!(
+            self,
+            Self::Range(0.., _)
+                | Self::Counter {
+                    is_natural: true,
+                    ..
+                }
+        )
     }
 
     fn get_excess(self) -> Option<i64> {
         match self {
             Self::Range(low, high) => Some((high.max(-low) - INITIAL_BOUND).max(0)),
-            Self::Counter(excess) => Some(excess),
+            Self::Counter { excess, .. } => Some(excess),
             Self::Any => None,
         }
     }
@@ -46,7 +62,10 @@ impl Integers {
             }
             _ => {
                 let excesses = self.get_excess().zip(other.get_excess());
-                Self::create_counter(excesses.map(|(left, right)| left.max(right)))
+                Self::create_counter(
+                    excesses.map(|(left, right)| left.max(right)),
+                    self.is_natural() && other.is_natural(),
+                )
             }
         }
     }
@@ -55,7 +74,9 @@ impl Integers {
     pub fn widen(self, other: Self) -> Self {
         match (self, self.join(other)) {
             (_, joined) if joined == self => self,
-            (Self::Range(..), joined) => Self::create_counter(joined.get_excess()),
+            (Self::Range(..), joined) => {
+                Self::create_counter(joined.get_excess(), joined.is_natural())
+            }
             _ => Self::Any,
         }
     }
@@ -63,7 +84,7 @@ impl Integers {
     pub fn negate(self) -> Self {
         match self {
             Self::Range(low, high) => Self::create_range(-high, -low),
-            _ => self,
+            _ => Self::create_counter(self.get_excess(), false),
         }
     }
 
@@ -73,10 +94,11 @@ impl Integers {
             (Self::Range(low, high), Self::Range(other_low, other_high)) => {
                 Self::create_range(low + other_low, high + other_high)
             }
-            (Self::Counter(excess), Self::Range(low, high))
-            | (Self::Range(low, high), Self::Counter(excess)) => {
-                Self::create_counter(Some(excess + high.max(-low)))
-            }
+            (Self::Counter { excess, .. }, Self::Range(low, high))
+            | (Self::Range(low, high), Self::Counter { excess, .. }) => Self::create_counter(
+                Some(excess + high.max(-low)),
+                self.is_natural() && other.is_natural(),
+            ),
             _ => Self::Any,
         }
     }
@@ -97,7 +119,9 @@ impl Integers {
     /// Converts a bound for the current state into one for the next.
     pub fn convert_to_next_state(self) -> Self {
         match self {
-            Self::Counter(excess) => Self::Counter((excess - MAX_INCREMENT).max(0)),
+            Self::Counter { excess, is_natural } => {
+                Self::create_counter(Some((excess - MAX_INCREMENT).max(0)), is_natural)
+            }
             _ => self,
         }
     }
@@ -105,7 +129,9 @@ impl Integers {
     /// The inverse of [`Self::convert_to_next_state`].
     pub fn convert_from_next_state(self) -> Self {
         match self {
-            Self::Counter(excess) => Self::create_counter(Some(excess + MAX_INCREMENT)),
+            Self::Counter { excess, is_natural } => {
+                Self::create_counter(Some(excess + MAX_INCREMENT), is_natural)
+            }
             _ => self,
         }
     }

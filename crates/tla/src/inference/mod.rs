@@ -8,6 +8,7 @@ mod builtins;
 mod calls;
 mod facts;
 mod integers;
+mod type_tests;
 mod types;
 
 use std::collections::{BTreeSet, HashMap};
@@ -37,7 +38,7 @@ const EXACT_ITERATION_COUNT: usize = 6;
 /// What holds for the evaluations in all reachable states.
 #[derive(Default)]
 pub struct Findings {
-    /// A use of a hidden variable that may decide whether an evaluation fails.
+    /// A use of a hidden variable that may decide whether an evaluation fails, or a type test holds.
     pub partial_read: Option<HiddenRead>,
     /// By equation that assigns a hidden variable, whether the evaluation of its value may fail.
     pub hidden_assignments: HashMap<Span, bool>,
@@ -63,6 +64,7 @@ pub fn infer_findings<'a>(
         hidden,
         variable_types: vec![Type::default(); specification.variables.len()],
         assigned_types: Vec::new(),
+        declared_types: Vec::new(),
         is_initial: true,
         is_operand: false,
         has_mapped_primes: false,
@@ -74,6 +76,22 @@ pub fn infer_findings<'a>(
     };
     inference.extend_variable_types(&[&behavior.init]);
     inference.is_initial = false;
+    let (hidden_tests, visible_tests): (Vec<_>, Vec<_>) =
+        (specification.split_invariants().0.into_iter())
+            .filter(|_| !hidden.is_empty())
+            .partition(|it| hidden.contains(&it.variable));
+    for test in visible_tests {
+        let elements = inference
+            .infer_operand(test.set, &Scope::default())
+            .value_type
+            .get_elements();
+        let declared = if test.is_inclusion {
+            Type::create_set(elements)
+        } else {
+            elements
+        };
+        inference.declared_types.push((test.variable, declared));
+    }
     // The primed variables under `ENABLED` have the values that it assigns.
     let (mut actions, predicates): (Vec<_>, Vec<_>) = formulas.iter().copied().partition(|&it| {
         specification
@@ -90,6 +108,11 @@ pub fn infer_findings<'a>(
     for formula in predicates {
         inference.infer_facts(formula, &Scope::default());
     }
+    let unproved = hidden_tests
+        .iter()
+        .find(|it| !inference.prove_type_test(it));
+    let read = unproved.map(|it| (it.set.span, it.variable));
+    inference.findings.partial_read = inference.findings.partial_read.or(read);
     inference.findings.has_comparable_variables =
         inference.variable_types.iter().all(Type::is_comparable);
     (!inference.is_exhausted()).then_some(inference.findings)
@@ -121,6 +144,8 @@ struct Inference<'a> {
     variable_types: Vec<Type>,
     /// By variable, the values that the current iteration has assigned.
     assigned_types: Vec<Type>,
+    /// What the invariants state about the visible variables.
+    declared_types: Vec<(VariableId, Type)>,
     /// Whether the formula assigns unprimed variables.
     is_initial: bool,
     /// Whether the current expression is within an operand or an argument, and so assigns no hidden variable.
@@ -257,9 +282,13 @@ impl<'a> Inference<'a> {
                 ..Facts::default()
             },
             &ExprKind::Variable(variable) => Facts {
-                value_type: self.variable_types[variable].clone(),
+                value_type: (self.declared_types.iter().filter(|it| it.0 == variable))
+                    .fold(self.variable_types[variable].clone(), |it, bound| {
+                        it.bound_integers(&bound.1)
+                    }),
                 read: (self.hidden.contains(&variable)).then_some((node.span, variable)),
                 variables: vec![(variable, false)],
+                is_variable: true,
                 ..Facts::default()
             },
             ExprKind::Call(id, arguments) => self.infer_call(node, *id, arguments, scope),

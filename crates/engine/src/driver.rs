@@ -277,6 +277,13 @@ impl Driver {
         std::mem::take(&mut self.report)
     }
 
+    /// See [`Executor::warm_shards`].
+    pub fn warm_shards(&mut self) -> Result<bool, EngineError> {
+        let is_level = matches!(self.search.step, RoundStep::Level(_));
+        let executor = self.executor.as_mut().filter(|_| is_level);
+        executor.map_or(Ok(false), |it| it.warm_shards())
+    }
+
     pub fn insert_early_batches(&mut self, batches: &[Vec<u8>]) -> Result<(), EngineError> {
         match &mut self.executor {
             Some(executor) => executor.insert_early_batches(batches),

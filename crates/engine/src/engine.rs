@@ -222,7 +222,7 @@ impl Participant for Engine {
         }
         let batches = self.batches.take_early_batches(driver.round);
         if batches.is_empty() {
-            return Ok(false);
+            return self.check_resources(driver.warm_shards());
         }
         self.check_resources(driver.insert_early_batches(&batches).map(|()| true))
     }

@@ -29,7 +29,7 @@ const WAIT_SHARE_PER_DOUBLING: f64 = 0.03;
 /// Resizing shards costs this share of exploring all stored entries.
 const RESIZING_COST: f64 = 0.05;
 /// Shards move to idle members only if the rest of the search is this large, relative to the ledger.
-const MIN_GROWTH_FOR_MOVES: f64 = 0.03;
+pub const MIN_GROWTH_FOR_MOVES: f64 = 0.05;
 /// Speeds are noisy, so shards are resized again only once the search has grown by this factor, or for
 /// this gain.
 const RESIZING_GROWTH_FACTOR: u64 = 5;

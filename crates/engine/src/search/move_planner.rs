@@ -6,6 +6,8 @@ use fleetcheck_model::memory_shares;
 use serde::{Deserialize, Serialize};
 
 use super::Search;
+use super::balance::MIN_GROWTH_FOR_MOVES;
+use super::forecast::estimate_growth;
 use super::load::Effort;
 use super::merge::Merge;
 use super::position::WHOLE;
@@ -254,7 +256,11 @@ impl Search {
             || tuning.ignore_speeds
             || excess > 1.0
             || *lost_nanos > MOVE_NANOS + excess * warming_nanos;
-        if deficit < TOLERATED_DEFICIT && (excess < TOLERATED_EXCESS || !is_due) {
+        let is_nearly_finished =
+            !is_memory_scarce && estimate_growth(&self.ledger) < MIN_GROWTH_FOR_MOVES;
+        if is_nearly_finished
+            || deficit < TOLERATED_DEFICIT && (excess < TOLERATED_EXCESS || !is_due)
+        {
             self.moves.set_targets(BTreeMap::new());
             return Vec::new();
         }

@@ -406,6 +406,23 @@ impl<S: StateSpace> Executor for ShardExecutor<S> {
         self.early_report.merge(report)
     }
 
+    fn warm_shards(&mut self) -> Result<bool, EngineError> {
+        let shards = (self.shards.owned.iter()).filter(|shard| shard.states.lock().should_warm());
+        let shards = Vec::from_iter(shards.take(self.threads.pool.get_thread_count()).cloned());
+        if self.has_failed || shards.is_empty() {
+            return Ok(false);
+        }
+        let result = self.open_round(None, None, |round| {
+            round.run_tasks(&shards, |state, shard| {
+                let mut states = shard.states.lock();
+                let _workspace = states.reserve_workspace();
+                states.warm_if_profitable(&mut state.context)
+            })
+        });
+        let report = self.create_report(result.map(|()| StepResult::None))?;
+        self.early_report.merge(report).map(|()| true)
+    }
+
     fn run_chunk(&mut self, input: RoundInput, chunk: &[u8]) -> Result<Report, EngineError> {
         let RoundStep::Level(step) = input.search.step else {
             let message = "a chunk was stolen outside a level";

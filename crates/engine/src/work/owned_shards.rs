@@ -14,7 +14,6 @@ use crate::search::report::ChainInventory;
 use crate::search::shard_map::{ChainId, ShardMap};
 use crate::space::StateSpace;
 use crate::store::chunk::ChunkSlice;
-use crate::store::memory::Pressure;
 use crate::store::{OwnedShard, Storage};
 
 pub struct OwnedShards<S: StateSpace> {
@@ -115,7 +114,6 @@ impl<S: StateSpace> OwnedShards<S> {
 
     /// Lists each shard with its index in the map. Its recent entries are those from `first_level` on.
     pub fn list_sizes(&self, first_level: u32) -> Vec<(u32, ShardSize)> {
-        let has_memory = self.storage.budget.get_pressure() == Pressure::None;
         Vec::from_iter(self.owned.iter().map(|shard| {
             let states = shard.states.lock();
             let entry_count = states.history.get_entry_count();
@@ -123,7 +121,7 @@ impl<S: StateSpace> OwnedShards<S> {
                 recent_entry_count: entry_count
                     - states.history.count_entries_below(first_level).unwrap_or(0),
                 entry_count,
-                is_warming: has_memory && !states.is_warm(),
+                is_warming: states.should_warm(),
             };
             (self.map.find_shard(shard.range.start) as u32, size)
         }))

@@ -20,7 +20,7 @@ use crate::status::WorkerMetrics;
 const WINDOW_HEARTBEAT_COUNT: u32 = 3;
 /// A member may waste this share of the time for ever. A smaller share reduces its debt, twice as fast.
 const TOLERATED_SHARE: f64 = 0.1;
-/// The debt that a member may have beyond the cost of its eviction, so that a stall evicts nobody.
+/// The debt that a member may have however cheap its eviction is, so that a stall evicts nobody.
 const TOLERATED_SECONDS: f64 = 3.0;
 /// A member that computes for less than this share of the time spends its CPU time on random walks.
 const MIN_COMPUTE_SHARE: f64 = 0.05;
@@ -112,7 +112,7 @@ impl StragglerDetector {
             return Vec::new();
         }
         let seconds = (now - std::mem::replace(&mut self.window_started_at, now)).as_secs_f64();
-        let max_debt = TOLERATED_SECONDS + forecast.estimate_eviction_seconds();
+        let max_debt = TOLERATED_SECONDS.max(forecast.estimate_eviction_seconds());
         let count_states = |samples: &Samples| samples.last.owned_state_count as f64;
         let state_count: f64 = self.samples.values().map(count_states).sum();
         let mut stragglers = Vec::new();

@@ -45,30 +45,33 @@ impl<S: StateSpace> Shard<S> {
         (self.history.get_entry_count() + SCANS_PER_MERGE * merged_count).max(MIN_SCANNED_COUNT)
     }
 
-    /// Makes a shard with candidates warm if it cannot merge them, or if it fits in memory and its merges, with the
-    /// next one, cost as much as that does. So a restored shard, which has no summaries, becomes warm at once.
-    pub(super) fn warm_if_profitable(&mut self, context: &mut S::Context) -> RoundResult {
+    /// Whether a cold shard with candidates cannot merge them, or fits in memory while its merges, with the next one,
+    /// cost as much as warming does. So a restored shard, which has no summaries, should become warm at once.
+    pub fn should_warm(&self) -> bool {
         if self.is_warm || !self.has_open_entries && self.candidates.is_empty() {
-            return Ok(());
+            return false;
         }
         let (budget, closed_count) = (&self.storage.budget, self.history.get_entry_count());
         let open_count = self.count_candidates();
-        let is_profitable =
-            match (self.space).estimate_table_bytes(closed_count + open_count, open_count) {
-                Some(bytes) if !self.uses_archive() => {
-                    let max_bytes =
-                        memory_shares::HISTORY_SPILLING.compute_bytes(budget.get_spill_threshold());
-                    budget.get_pressure() == Pressure::None
-                        && bytes
-                            <= budget
-                                .get_undivided_bytes()
-                                .min(max_bytes / budget.get_shard_count())
-                        && self.scanned_count + self.estimate_closing_cost()
-                            >= SCANS_PER_INSERTION * closed_count
-                }
-                _ => true,
-            };
-        match is_profitable {
+
+        match (self.space).estimate_table_bytes(closed_count + open_count, open_count) {
+            Some(bytes) if !self.uses_archive() => {
+                let max_bytes =
+                    memory_shares::HISTORY_SPILLING.compute_bytes(budget.get_spill_threshold());
+                budget.get_pressure() == Pressure::None
+                    && bytes
+                        <= budget
+                            .get_undivided_bytes()
+                            .min(max_bytes / budget.get_shard_count())
+                    && self.scanned_count + self.estimate_closing_cost()
+                        >= SCANS_PER_INSERTION * closed_count
+            }
+            _ => true,
+        }
+    }
+
+    pub fn warm_if_profitable(&mut self, context: &mut S::Context) -> RoundResult {
+        match self.should_warm() {
             true => self.warm_table(context),
             false => Ok(()),
         }

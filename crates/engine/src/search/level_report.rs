@@ -20,8 +20,6 @@ pub struct LevelReport {
     pub expanded_entry_count: u64,
     /// The longest time that a member took for those, without closing and saving its shards.
     pub expansion_micros: u64,
-    /// A member reads its whole level for each piece, because the ranks do not fit in memory.
-    pub has_slices: bool,
     pub findings: Findings,
     /// The firings from all `levels` but the last, if `Problem::omits_last_firings`.
     pub earlier_rule_weights: Vec<Weight>,
@@ -43,7 +41,6 @@ impl Merge for LevelReport {
         self.listed_entry_count += other.listed_entry_count;
         self.expanded_entry_count += other.expanded_entry_count;
         self.expansion_micros = self.expansion_micros.max(other.expansion_micros);
-        self.has_slices |= other.has_slices;
         self.findings.drain_from(&mut other.findings);
         (self.earlier_rule_weights).append(&mut other.earlier_rule_weights);
         self.weight_divisor = self.weight_divisor.max(other.weight_divisor);

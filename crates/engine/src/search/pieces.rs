@@ -36,7 +36,6 @@ pub struct PieceSchedule {
     entry_count: u64,
     /// In the last piece, on all members together.
     pub micros_per_entry: Option<f64>,
-    has_slices: bool,
     /// The sums over the pieces so far. `expanded` is `None` unless they begin with the level.
     pub expanded: Option<CountChecksum>,
     pub load: Load,
@@ -84,7 +83,7 @@ impl PieceSchedule {
 
     pub fn record_piece(&mut self, step: LevelStep, report: &LevelReport, sent_count: u64) {
         let (level, expanded) = report.levels[0];
-        (self.entry_count, self.has_slices) = (level.entry_count, report.has_slices);
+        self.entry_count = level.entry_count;
         self.record_rate(step.from..step.to, report.expansion_micros);
         self.expanded.iter_mut().for_each(|sum| *sum += expanded);
         self.load = self.load.append_piece(report.load);
@@ -115,7 +114,7 @@ pub fn select_piece_end(
         let seed = (search.wire.generation, level, fractions.start);
         let seed = postcard::to_stdvec(&seed).expect("integers are serializable");
         fastrand::Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed)).u32(1..4)
-    } else if problem.tuning.ignore_speeds || pieces.has_slices {
+    } else if problem.tuning.ignore_speeds {
         1
     } else {
         let mean_micros = ledger.elapsed_micros as f64 / ledger.entry_count.max(1) as f64;

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use super::executor::RoundInput;
 use super::frontier::{Frontier, TaskQueues};
-use super::ranking::LevelNumbers;
+use super::level_numbers::LevelNumbers;
 use super::round::Round;
 use super::router::Destinations;
 use super::threads::ThreadState;
@@ -242,8 +242,14 @@ pub fn explore_piece<S: StateSpace>(
         inserted.entry_count +=
             history.count_entries_below(level + 1)? - history.count_entries_below(level)?;
     }
-    let chunks = round.list_piece(level, step.from..step.to)?;
-    let listed_entry_count = chunks.iter().map(|chunk| chunk.range.len() as u64).sum();
+    let list_cell = |(cell, fractions)| Ok((cell, round.list_piece(level, fractions)?));
+    let cells = numbers
+        .list_cells(step.from..step.to)
+        .into_iter()
+        .map(list_cell);
+    let cells = cells.collect::<RoundResult<Vec<_>>>()?;
+    let chunks = cells.iter().flat_map(|(_, chunks)| chunks);
+    let listed_entry_count = chunks.map(|chunk| chunk.range.len() as u64).sum();
 
     let (frontiers, start) = (
         take_frontiers(round, level, inserted.entry_count),
@@ -256,13 +262,15 @@ pub fn explore_piece<S: StateSpace>(
         && !step.is_replay
         && destinations.budget.get_pressure() == Pressure::None;
     let expanded = match uses_frontiers {
-        true => expand_frontiers(round, frontiers, chunks, step)?,
-        false => expand_chunks(round, input, chunks, step, numbers)?,
+        true => {
+            let chunks = cells.into_iter().flat_map(|(_, chunks)| chunks);
+            expand_frontiers(round, frontiers, chunks.collect(), step)?
+        }
+        false => expand_chunks(round, input, cells, step, numbers)?,
     };
     Ok(LevelReport {
         listed_entry_count,
         expansion_micros: start.elapsed().as_micros() as u64,
-        has_slices: numbers.get_slice_count() > 1,
         ..create_report(round, inserted, expanded)
     })
 }
@@ -338,26 +346,25 @@ fn insert_early_batches<S: StateSpace>(
     Ok(())
 }
 
-/// Expands `chunks`, except those that thieves take meanwhile. Returns their count and checksum.
+/// Expands the chunks of `cells`, except those that thieves take meanwhile. Returns their count and checksum.
 fn expand_chunks<S: StateSpace>(
     round: &mut Round<S>,
     input: RoundInput,
-    chunks: Vec<ChunkSlice>,
+    cells: Vec<(usize, Vec<ChunkSlice>)>,
     step: LevelStep,
     numbers: &mut LevelNumbers,
 ) -> RoundResult<CountChecksum> {
     let (destinations, space, queue) = (round.destinations, round.destinations.space, input.chunks);
-    let tasks = round.split_chunks(chunks);
     let mut expanded = CountChecksum::default();
-    for slice_index in 0..numbers.get_slice_count() {
-        numbers.load_slice(round, step.level, slice_index)?;
+    for (cell, chunks) in cells {
+        numbers.load_cell(cell)?;
+        let tasks = round.split_chunks(chunks);
         expanded += round.run_slices(&tasks, |state, task, remaining_count| {
             insert_early_batches(state, input, destinations)?;
             let (context, mut entries) = (&mut state.context, Vec::new());
             task.read_entries(space, context, &mut entries)?;
-            numbers.retain_slice_entries(space, &mut entries);
             numbers.number_entries(space, &mut entries)?;
-            if entries.is_empty() || !step.is_stealing || !queue.needs_chunk(remaining_count) {
+            if !step.is_stealing || !queue.needs_chunk(remaining_count) {
                 return expand_entries(state, &entries, step, destinations);
             }
             let channel = Channel::Successors(step.level);

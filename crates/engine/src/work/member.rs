@@ -9,7 +9,7 @@ use super::executor::{Executor, RoundInput};
 use super::level;
 use super::liveness::{self, LivenessGraph};
 use super::owned_shards::OwnedShards;
-use super::ranking::LevelNumbers;
+use super::ranking::Ranking;
 use super::round::Round;
 use super::router::{Destinations, RoutingTable};
 use super::steps::run_step;
@@ -44,8 +44,7 @@ pub struct ShardExecutor<S: StateSpace> {
     speed_factor: f64,
     threads: Threads<S>,
     liveness_graph: Option<LivenessGraph<S>>,
-    /// What the ranking rounds of a level have computed so far.
-    numbers: LevelNumbers,
+    ranking: Ranking,
     shared_memory: MemoryAccount,
     effort: Effort,
     /// Of the expansion in the last piece.
@@ -62,7 +61,7 @@ impl<S: StateSpace> ShardExecutor<S> {
         Self {
             shards: OwnedShards::new(Arc::new(space), storage.clone()),
             liveness_graph: None,
-            numbers: LevelNumbers::default(),
+            ranking: Ranking::default(),
             capacity,
             speed_factor: 1.0,
             threads: Threads::new(storage.budget.get_thread_count() as usize),
@@ -180,11 +179,11 @@ impl<S: StateSpace> ShardExecutor<S> {
             RoundStep::Level(step) => Some(input.search.get_piece_end(*step)),
             _ => None,
         };
-        let (effort, mut numbers) = (self.effort, std::mem::take(&mut self.numbers));
+        let (effort, mut ranking) = (self.effort, std::mem::take(&mut self.ranking));
         let mut result = self.open_round(Some(input), end, |round| {
-            run_step(round, input, effort, &mut numbers)
+            run_step(round, input, effort, &mut ranking)
         })?;
-        self.numbers = numbers;
+        self.ranking = ranking;
         if let (RoundStep::Level(step), StepResult::Level(report)) = (step, &mut result) {
             self.measure_load(input, *step, start, report);
         }
@@ -277,7 +276,7 @@ impl<S: StateSpace> ShardExecutor<S> {
         if (self.shards.owned.iter()).any(|shard| shard.states.lock().has_lost_file()) {
             self.shards.recover_owned_shards();
         }
-        self.numbers = LevelNumbers::default();
+        self.ranking = Ranking::default();
         let hooks = &self.shards.space.get_compiled().problem.hooks;
         let discards_open_levels = hooks.contains(Hook::DiscardOpenLevels);
         self.discard_traffic();

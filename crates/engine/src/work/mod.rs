@@ -7,6 +7,7 @@ mod chunk_stream;
 pub mod executor;
 mod frontier;
 mod level;
+mod level_numbers;
 mod level_sample;
 mod liveness;
 pub mod member;

@@ -6,7 +6,7 @@ use foldhash::HashMap;
 
 use super::executor::RoundInput;
 use super::owned_shards::OwnedShards;
-use super::ranking::LevelNumbers;
+use super::ranking::Ranking;
 use super::round::Round;
 use super::{audit, level, level_sample, transfer};
 use crate::error::{Interruption, RoundResult};
@@ -44,7 +44,7 @@ pub fn run_step<S: StateSpace>(
     round: &mut Round<S>,
     input: RoundInput,
     effort: Effort,
-    numbers: &mut LevelNumbers,
+    ranking: &mut Ranking,
 ) -> RoundResult<StepResult> {
     let (destinations, space) = (round.destinations, round.destinations.space);
     let piece = input.search.step.get_piece();
@@ -78,11 +78,11 @@ pub fn run_step<S: StateSpace>(
             level::close_shards(round, step.level)?;
             round.save_shards_if_due(input)?;
             if step.is_first {
-                *numbers = std::mem::take(numbers).complete_numbers(round, input, *step)?;
+                ranking.complete_numbers(round, input, *step)?;
             }
-            let report = level::explore_piece(round, input, *step, numbers)?;
+            let report = level::explore_piece(round, input, *step, &mut ranking.numbers)?;
             if step.to == WHOLE {
-                *numbers = LevelNumbers::default();
+                *ranking = Ranking::default();
             }
             StepResult::Level(report)
         }
@@ -108,7 +108,7 @@ pub fn run_step<S: StateSpace>(
             if matches!(phase, RankPhase::Sample) {
                 level::close_shards(round, next.level)?;
             }
-            StepResult::Rank(numbers.run_phase(round, input, *next, phase)?)
+            StepResult::Rank(ranking.run_phase(round, input, *next, phase)?)
         }
         RoundStep::Sample { .. } => {
             let proposer = input.search.select_proposer(&space.get_compiled().problem);

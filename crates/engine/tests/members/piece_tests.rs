@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicUsize;
 
 use fleetcheck_engine::{EngineError, Hook, Participant, Problem, StealReply, Summary, Tuning};
 use fleetcheck_testkit::members::models::{FAILING_INVARIANT, add_plans, create_counters};
-use fleetcheck_testkit::members::{Cluster, search_alone};
+use fleetcheck_testkit::members::{Cluster, assert_same_result, search_alone};
 
 use crate::distribution_tests::FaultyOutbox;
 use crate::flat_tests::create_viewed_problem;
@@ -182,6 +182,27 @@ fn a_loss_in_any_piece_keeps_the_least_origins() {
     problem.hooks.enabled.push(Hook::ChangeKeys);
     assert!(list_steps(&problem, 4).contains(&"ranking"));
     lose_members_in_every_round(&problem);
+}
+
+#[test]
+fn a_level_that_is_ranked_in_slices_is_expanded_and_resumed_in_pieces() {
+    let mut problem = cut_levels(create_viewed_problem(70));
+    let expected = search_alone(&problem);
+    problem.hooks.spill_threshold = Some(2 << 10);
+    for member_count in [1, 3] {
+        let (mut cluster, mut resumed_count) = (Cluster::new(&problem, member_count), 0);
+        let summary = (0..10_000).find_map(|_| {
+            let has_cells = !cluster.list_files(0, "ranks").is_empty();
+            if has_cells && get_step_name(&cluster) == "commit" {
+                cluster.run_round().unwrap();
+                cluster.begin_epoch();
+                resumed_count += 1;
+            }
+            cluster.run_round().unwrap()
+        });
+        assert_same_result(&summary.unwrap(), &expected);
+        assert!(resumed_count > 0, "{member_count} members");
+    }
 }
 
 /// The holders then restore deltas, which must have the aborted insertions and the lowered origins.

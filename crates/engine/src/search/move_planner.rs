@@ -276,7 +276,7 @@ impl Search {
             return ready_shards;
         }
         // Each target takes as many shards as it can warm while it would wait for the others.
-        if previous.numbering.is_ranked() {
+        if self.needs_new_ranking(previous) {
             let remaining_share = 1.0 - f64::from(previous.to) / f64::from(WHOLE);
             if previous.to < WHOLE && excess * remaining_share < RANKING_SHARE {
                 return Vec::new();

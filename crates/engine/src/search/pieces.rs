@@ -180,6 +180,7 @@ impl SaveSchedule {
     ) {
         if self.is_due(step) {
             (self.unsaved_micros, self.save_count) = (0, self.save_count + 1);
+            self.is_due = false;
             self.positions = [self.positions[1], committed];
         }
         self.unsaved_micros += busy_micros * u64::from(!tuning.ignore_speeds);
@@ -187,7 +188,7 @@ impl SaveSchedule {
         let default_micros = compute_piece_micros(member_count) / 2;
         let interval_micros = (tuning.checkpoint_interval_ms)
             .map_or(default_micros, |millis| millis.saturating_mul(1000));
-        self.is_due = self.unsaved_micros >= interval_micros;
+        self.is_due |= self.unsaved_micros >= interval_micros;
     }
 
     pub fn set_due(&mut self) {

@@ -7,6 +7,7 @@ use foldhash::HashMap;
 
 use super::balance::Balancer;
 use super::ledger::Ledger;
+use super::numbering::RankSources;
 use super::placement::{compute_weights, scale};
 use super::position::Position;
 use super::report::MemberInventory;
@@ -107,6 +108,29 @@ pub fn recover_map(
         sharding.width = sharding.width.min(sharding.member_count);
     }
     Some(assign_owners(&shards, sharding.width, balancer))
+}
+
+/// Returns a member with the ranks of `level` for each shard of `map`, if none is lost. It prefers the owner.
+pub fn find_rank_sources(
+    level: u32,
+    map: &ShardMap,
+    members: &[MemberInventory],
+    ledger: &Ledger,
+) -> Option<RankSources> {
+    let mut sources = HashMap::<_, Vec<_>>::default();
+    for member in members {
+        let lists = member.ranked_shards.iter().filter(|it| it.0 == level);
+        for id in lists.flat_map(|it| &it.1) {
+            sources.entry(id).or_default().push(member.index);
+        }
+    }
+    let ids = ledger.sharding.list_chains(&ledger.strategy);
+    let members = ids.iter().zip(&map.shards).map(|(id, shard)| {
+        let members = sources.get(id)?.iter().copied();
+        members.max_by_key(|&member| member == shard.owner)
+    });
+    let members = members.collect::<Option<_>>()?;
+    Some(RankSources { level, members })
 }
 
 /// A shard stays with its owner, or goes to the best holder with the least load. The shards without a

@@ -143,6 +143,8 @@ pub struct MemberInventory {
     /// The factor by which its speed scaled its share in the last epoch.
     pub speed_factor: f64,
     pub chains: Vec<ChainInventory>,
+    /// A level, and the shards of which the member has all ranks in it.
+    pub ranked_shards: Option<(u32, Vec<ChainId>)>,
     /// Of its compiled problem.
     pub fingerprint: u64,
 }

@@ -8,11 +8,13 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::round::Round;
-use crate::error::{RoundResult, describe_error, ensure};
+use crate::EngineError;
+use crate::error::{RoundResult, describe_error};
 use crate::search::numbering::{Numbering, ORIGIN_WORD_COUNT};
 use crate::search::position::WHOLE;
 use crate::space::StateSpace;
 use crate::store::Storage;
+use crate::store::chunk::ChunkSlice;
 use crate::store::directory::Importance;
 use crate::store::memory::{MemoryAccount, describe_spill_error};
 use crate::store::record_file::RecordFile;
@@ -142,9 +144,10 @@ impl LevelNumbers {
     ) -> RoundResult<SliceOrigins> {
         let mut origins = Vec::new();
         for (cell, fractions) in self.list_cells(0..WHOLE) {
+            let chunks = round.list_piece(level, fractions)?;
             origins.append(&mut read_origins(
                 round,
-                (level, fractions),
+                &chunks,
                 self.numbering,
                 |origin| (slice.contains(&origin)).then_some(origin << CELL_BITS | cell as u128),
             )?);
@@ -213,6 +216,29 @@ impl LevelNumbers {
         Ok(())
     }
 
+    pub fn has_cells(&self) -> bool {
+        !self.records.is_empty()
+    }
+
+    /// Adds origins with their ranks to the only cell.
+    pub fn merge_ranks(&mut self, mut pairs: Vec<(u128, u64)>) {
+        if pairs.is_empty() {
+            return;
+        }
+        let ranks = self.ranks.take().unwrap_or_default();
+        pairs.extend(std::mem::take(&mut self.origins).into_iter().zip(ranks));
+        // It merges the sorted parts.
+        pairs.sort();
+        pairs.dedup();
+        let (origins, ranks) = pairs.into_iter().unzip();
+        self.set_origins(origins, Some(ranks));
+    }
+
+    pub fn get_rank(&self, origin: u128) -> RoundResult<u64> {
+        let describe_absence = || EngineError::Internal(format!("the origin {origin} has no rank"));
+        Ok(self.find_rank(origin).ok_or_else(describe_absence)?)
+    }
+
     fn find_rank(&self, origin: u128) -> Option<u64> {
         let sample_count = self
             .sampled_origins
@@ -232,29 +258,24 @@ impl LevelNumbers {
         let length = space.get_entry_length();
         for entry in entries.chunks_exact_mut(length) {
             let origin = self.numbering.combine_origin(entry);
-            let number = match self.numbering.is_ranked() {
-                false => Some(origin as u64),
-                true => self.find_rank(origin),
+            entry[length - ORIGIN_WORD_COUNT] = match self.numbering.is_ranked() {
+                false => origin as u64,
+                true => self.get_rank(origin)?,
             };
-            ensure!(number.is_some(), "the origin {origin} has no rank");
-            entry[length - ORIGIN_WORD_COUNT] = number.unwrap_or_default();
         }
         Ok(())
     }
 }
 
-/// Returns the results of `select` for the origins of the member's rows in a piece of a closed level.
+/// Returns the results of `select` for the origins of `chunks`.
 pub fn read_origins<S: StateSpace>(
     round: &mut Round<S>,
-    (level, fractions): (u32, Range<u32>),
+    chunks: &[ChunkSlice],
     numbering: Numbering,
     select: impl Fn(u128) -> Option<u128> + Sync,
 ) -> RoundResult<Vec<u128>> {
-    let (space, chunks) = (
-        round.destinations.space,
-        round.list_piece(level, fractions)?,
-    );
-    round.run_tasks(&chunks, |state, chunk| {
+    let space = round.destinations.space;
+    round.run_tasks(chunks, |state, chunk| {
         let mut entries = Vec::new();
         chunk.read_entries(space, &mut state.context, &mut entries)?;
         let origins = list_origins(space, numbering, &entries).into_iter();

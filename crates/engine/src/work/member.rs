@@ -276,7 +276,6 @@ impl<S: StateSpace> ShardExecutor<S> {
         if (self.shards.owned.iter()).any(|shard| shard.states.lock().has_lost_file()) {
             self.shards.recover_owned_shards();
         }
-        self.ranking = Ranking::default();
         let hooks = &self.shards.space.get_compiled().problem.hooks;
         let discards_open_levels = hooks.contains(Hook::DiscardOpenLevels);
         self.discard_traffic();
@@ -305,6 +304,7 @@ impl<S: StateSpace> ShardExecutor<S> {
                 location: Default::default(),
                 speed_factor: self.speed_factor,
                 chains: self.shards.list_chains(),
+                ranked_shards: self.ranking.ranked_shards.clone(),
                 fingerprint: self.shards.space.get_compiled().fingerprint,
             }],
         })

@@ -205,6 +205,37 @@ fn a_level_that_is_ranked_in_slices_is_expanded_and_resumed_in_pieces() {
     }
 }
 
+#[test]
+fn a_join_and_a_move_within_a_ranked_level_fetch_the_known_ranks() {
+    let mut problem = cut_levels(create_viewed_problem(70));
+    problem
+        .hooks
+        .enabled
+        .retain(|hook| *hook != Hook::FewShards);
+    let (expected, steps) = (search_alone(&problem), list_steps(&problem, 2));
+    let mut moved_count = 0;
+    let windows = steps.windows(4).enumerate();
+    for (round, _) in windows.filter(|it| it.1 == ["ranking", "level", "commit", "level"]) {
+        let mut cluster = run_rounds(&problem, 2, round + 3);
+        let level_count = cluster.count_levels();
+        let is_within_level = run_rounds(&problem, 2, round + 1).count_levels() == level_count;
+        cluster.is_copying = true;
+        cluster.add_member(|_| {});
+        let mut later_steps = Vec::new();
+        while cluster.count_levels() == level_count {
+            later_steps.push(get_step_name(&cluster));
+            cluster.run_round().unwrap();
+        }
+        // A new ranking takes three rounds.
+        let is_ranked_again = later_steps.windows(3).any(|it| it == ["ranking"; 3]);
+        assert!(!is_ranked_again || !is_within_level, "{later_steps:?}");
+        let has_fetched = |it: &[&str]| it == ["move", "ranking", "ranking", "level"];
+        moved_count += usize::from(later_steps.windows(4).any(has_fetched));
+        cluster.expect_result(&expected);
+    }
+    assert!(moved_count > 0);
+}
+
 /// The holders then restore deltas, which must have the aborted insertions and the lowered origins.
 #[test]
 fn a_loss_in_any_piece_of_copied_chains_keeps_the_result() {

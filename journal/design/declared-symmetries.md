@@ -39,6 +39,21 @@ Sets select the states of least rank. Under a proved symmetry the flat search do
 maps onto the path. Ranks add over the parts of a state, so each part keeps a vector with one rank per permutation. That limits the group to 16,384 permutations. Under a watched symmetry, an image is reachable
 only if no tie exists, which the flat search knows only at its end. It keeps its own path there.
 
+## Results
+
+Seconds of processor time on one thread, development build, on a machine with a load of 70 on 32 cores. Each figure is one run.
+
+| Workload | Orbits | Flat | On sets | `--symmetry off` |
+|---|--:|--:|--:|--:|
+| Batched outbox, 36 permutations | 198,239,655,567 | Unfinished | 2.7, 3.0 | 18.2 in one run |
+| Wave, 144 permutations | 44,847,623 | 190, estimated | 9.5, 10.3, 11.8, 18.8 | 8.0 |
+| Notebook, 144 permutations | 2,674,235 | 16.6 | 20.8, 22.0, 24.2 | 21.6 |
+
+The audit, which counts the orbits, takes 0.3 to 2.7 s. The rest is the search of all states, so the notebook is slower on sets than flat until that search improves.
+At first the planner divided the rate of its probe by the order of the group, and Wave stayed flat. Trials of a learned model count orbits too. Omitting that gave 8.9 and 22.7 s on Wave, and 19.6 and 25.1 s on the notebook, so it was not kept.
+
+Of the public configurations with a `SYMMETRY` or an `ACTION_CONSTRAINT` that ran with `--space sets`, all 8 that are verified have TLC's count. Six name a `CHOOSE` with a tie.
+
 ## Tests
 
 | Test | Reaches |

@@ -26,7 +26,7 @@ where the [inferred types](hidden-errors.md) show that all values of each variab
 ## Action constraints
 
 Each rule `R` becomes `R /\ C`, and an *excluded rule* `R /\ ~C`, whose successors are only checked against the invariants, like those beyond a state constraint. TLC evaluates `C` only within the state constraints. So an error in `C`
-counts as false in the first rule, and fails the second, which starts the search again state by state. A hidden flag variable would have needed no change in the sets, but one in every state and digest.
+counts as false in the first rule, and fails the second. The search starts again state by state unless the interpreter confirms that failure. A hidden flag variable would have needed no change in the sets, but one in every state and digest.
 
 ## A failing step
 

@@ -199,6 +199,26 @@ Unfair == Init /\ [][Next]_owner /\ WF_<<owner, log>>(Next \/ (log' = <<1>> /\ U
     }
 }
 
+#[test]
+fn both_spaces_find_a_violation_in_a_state_that_a_constraint_excludes() {
+    let body = r"VARIABLES x, y
+Init == x = 0 /\ y = 0  Next == x < 4 /\ x' = x + 1 /\ y' \in 0..1
+Positive == x > 0  Short == x' < 3  Small == x < 3";
+    for (config, length) in [
+        ("CONSTRAINT Positive INVARIANT Positive", 0),
+        ("ACTION_CONSTRAINT Short INVARIANT Small", 3),
+    ] {
+        let sandbox = crate::doubts::create_sandbox(body, &format!("INIT Init NEXT Next {config}"));
+        for space in &["flat", "sets"][..1 + usize::from(length > 0)] {
+            let result = sandbox
+                .run_command(&format!("check Main.tla --json --space {space}"), 1)
+                .parse_json();
+            assert_eq!(result["violation"]["length"], length);
+            assert_eq!(result["execution"]["space"], *space);
+        }
+    }
+}
+
 /// Without walks, so that only the search can find a violation.
 const SET_OPTIONS: &str = "--space sets --deadlock off --threads 2 --memory-limit 500MiB";
 

@@ -100,16 +100,17 @@ impl Job {
             }
             return self.request_restart(adjustments, "a value lies outside the state layout");
         }
-        let failed_rule = counterexample.rules.get(counterexample.states.len() - 1);
-        if let (ViolationKind::StepFailed(_), Some(&rule)) = (counterexample.kind, failed_rule)
-            && rule as usize >= rule_count - description.added_rule_count
+        let confirm = || Confirmation::new(self).confirm_in_any_order(counterexample);
+        let is_added = |&rule: &u32| rule as usize >= rule_count - description.added_rule_count;
+        if matches!(counterexample.kind, ViolationKind::StepFailed(_))
+            && counterexample.rules.last().is_some_and(is_added)
+            && confirm().is_err()
         {
             adjustments.needs_flat_space = true;
             let reason =
                 "only a search state by state can decide a fair action or an ACTION_CONSTRAINT";
             return self.request_restart(adjustments, reason);
         }
-        let confirm = || Confirmation::new(self).confirm_in_any_order(counterexample);
         match if is_undecided { None } else { confirm()? } {
             Some(violation) => {
                 // The earlier search of orbits has skipped this error, so its counts are void.

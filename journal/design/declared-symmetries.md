@@ -59,4 +59,4 @@ Of the public configurations with a `SYMMETRY` or an `ACTION_CONSTRAINT` that ra
 | Test | Reaches |
 |---|---|
 | `orbits::every_orbit_has_the_weight_of_the_group` compares the weights of all states with the interpreter's permutation of values | 46 of 48 random specifications. A planted omission of two elements fails it |
-| `random_spaces::a_symmetry_gives_one_result_in_both_spaces` compares verdicts, counts, digests, coverage and schedules | Of 60: 14 proved, 3 watched, 26 violations, 1 skipped error, and 13 with a named asymmetry. Counting every `CHOOSE` as proved fails it |
+| `random_spaces::a_symmetry_gives_one_result_in_both_spaces` compares verdicts, counts, digests, coverage and schedules | Of 60: 14 proved, 3 watched, 23 violations, 4 skipped errors, and 13 with a named asymmetry. Counting every `CHOOSE` as proved fails it |

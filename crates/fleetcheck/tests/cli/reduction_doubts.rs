@@ -63,8 +63,7 @@ const ASYMMETRIC_FORMULAS: [&str; 5] = [
 
 #[test]
 fn a_small_model_has_the_violation_that_its_symmetry_hides() {
-    let short_circuit = r"\E node \in Nodes : 1 \div (IF node = owner THEN 1 ELSE 0) = 1";
-    for invariant in ASYMMETRIC_FORMULAS.iter().chain([&short_circuit]) {
+    for invariant in ASYMMETRIC_FORMULAS {
         let sandbox = create_symmetric_sandbox(invariant, BOUNDED);
         let result = check_main(&sandbox, "--allow all --schedule-out schedule.json", 1);
         assert_eq!(result["violation"]["length"], 1, "{invariant}");
@@ -278,6 +277,12 @@ fn assert_search_is_repeated(sandbox: &Sandbox, options: &str) {
     );
     let reason = result["reductions"]["symmetry_off_reason"].to_string();
     assert_contains(&reason, "that it may skip");
+}
+
+#[test]
+fn an_error_that_the_samples_skip_is_found() {
+    let invariant = r"\E node \in Nodes : 1 \div (IF node = owner THEN 1 ELSE 0) = 1";
+    assert_search_is_repeated(&create_symmetric_sandbox(invariant, BOUNDED), "");
 }
 
 #[test]

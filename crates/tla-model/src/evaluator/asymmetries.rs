@@ -130,7 +130,8 @@ impl Asymmetries {
 
     /// Whether `remarks` have an asymmetry, and no tie.
     pub fn has_only_skipped_errors(&self, remarks: &[String]) -> bool {
-        self.sites.values().any(|it| remarks.contains(it))
+        let mut doubts = remarks.iter().filter_map(|it| Doubt::decode_remark(it));
+        doubts.any(|it| it.name == DoubtName::Symmetry)
             && !self.tie_remarks.iter().any(|it| remarks.contains(it))
     }
 

@@ -98,7 +98,7 @@ By induction on the expression, an evaluation fails in both of two states with e
 **Counters.** Without its view, a counter on a cycle always overflows, after 2^31 steps. So the proof needs a horizon. The depth of the search is no use: a view with depth 1 hides
 `n + 40000`, which fails at step 53,688. The horizon is 2^24 steps instead, which admits an increment of up to 64 per step, also through other counters.
 
-Ignoring guards costs precision. A visible `n` with `n < 3 /\ n' = n + 1` is a counter, so the hidden `total + n` is a spurious doubt, unless an invariant has a conjunct such as `n \in 0..3`. A state that violates it is not expanded, so it bounds every unprimed read. So is an `EXCEPT` on a hidden function whose domain grows.
+Ignoring guards costs precision. A visible `n` with `n < 3 /\ n' = n + 1` is a counter, so the hidden `total + n` is a spurious doubt, unless an invariant has a conjunct such as `n \in 0..3`. A state that violates it is not expanded, so it bounds every unprimed read. That was wrong for the state within `A \cdot B`, which an independent reading found, so a composition turns it off. So is an `EXCEPT` on a hidden function whose domain grows.
 None of the 8 public configurations with a `VIEW` changed its verdict or its doubts.
 
 The recursive sum had one unsound form: a function whose domain lacks the remainder after some choice. Its domain must now be a `SUBSET`. A prime on the chosen

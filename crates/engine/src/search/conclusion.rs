@@ -60,7 +60,8 @@ impl Conclusion {
     ) -> Result<Summary, EngineError> {
         let problem = &compiled.problem;
         let ledger = &ledger.add_audit_findings(self.audit.findings.as_ref())?;
-        let has_levels = problem.order == SearchOrder::Levels || ledger.violation.is_some();
+        let has_levels = problem.order == SearchOrder::Levels
+            || ledger.violation.is_some() && !ledger.has_partial_orbits();
         let weights = ledger
             .levels
             .iterate_levels()

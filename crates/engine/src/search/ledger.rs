@@ -303,6 +303,11 @@ impl Ledger {
         Ok(())
     }
 
+    /// Whether a violation, such as an overflow of the layout, has ended a search in closure order.
+    pub fn has_partial_orbits(&self) -> bool {
+        self.violation.is_some() && self.strategy.order == SearchOrder::Closure
+    }
+
     /// Returns the ledger with what the space counted only in the audit.
     pub fn add_audit_findings(&self, findings: Option<&Findings>) -> Result<Self, EngineError> {
         let mut ledger = self.clone();
@@ -316,7 +321,8 @@ impl Ledger {
             return Err(EngineError::LimitReached(message.into()));
         }
         ensure!(
-            (ledger.state_weight).is_multiple_of(ledger.weight_divisor.max(1)),
+            ledger.has_partial_orbits()
+                || (ledger.state_weight).is_multiple_of(ledger.weight_divisor.max(1)),
             "the states are not closed under the symmetry: their weight is {}, and an orbit's is {}",
             ledger.state_weight.0,
             ledger.weight_divisor

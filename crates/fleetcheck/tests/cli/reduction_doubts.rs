@@ -425,6 +425,35 @@ fn a_late_tie_on_sets_names_its_line() {
 }
 
 #[test]
+fn sets_widen_their_layout_under_a_symmetry() {
+    let body = r"CONSTANT Nodes VARIABLES flags, digits, mark
+Swaps == Permutations(Nodes)
+Init == flags = [n \in Nodes |-> 0] /\ digits = [i \in 1..8 |-> 0] /\ mark = 0
+Next == \/ \E n \in Nodes : flags' = [flags EXCEPT ![n] = 1 - @] /\ UNCHANGED <<digits, mark>>
+        \/ \E i \in 1..8 : digits' = [digits EXCEPT ![i] = (@ + 1) % 7] /\ UNCHANGED <<flags, mark>>
+        \/ digits = <<3, 1, 4, 1, 5, 2, 6, 5>> /\ mark' = 77 /\ UNCHANGED <<flags, digits>>";
+    let sandbox = create_sandbox(
+        body,
+        "INIT Init NEXT Next SYMMETRY Swaps CONSTANT Nodes = {a, z}",
+    );
+    assert_eq!(
+        check_main(&sandbox, "--space sets", 0)["states"],
+        6 * 7_u64.pow(8)
+    );
+}
+
+#[test]
+fn an_invariant_does_not_bound_the_state_within_a_composition() {
+    let body = r"VARIABLES x, y, ghost
+Init == x = 0 /\ y = 0 /\ ghost = 0
+Raise == x' = 9 /\ UNCHANGED y  Copy == y' = x /\ x' = 0
+Next == (UNCHANGED ghost /\ (Raise \cdot Copy)) \/ (ghost' = y /\ UNCHANGED <<x, y>>)
+TypeOK == x \in 0..3 /\ ghost \in 0..3  View == <<x, y>>";
+    let sandbox = create_sandbox(body, "INIT Init NEXT Next INVARIANT TypeOK VIEW View");
+    assert_doubt(&check_main(&sandbox, "", 1), "view", 7);
+}
+
+#[test]
 fn only_a_confirmed_result_excludes_an_error_in_every_state() {
     for (config, is_qualified) in [(UNBOUNDED, true), (BOUNDED, false)] {
         let output = create_symmetric_sandbox("TRUE", config).run_command("check Main.tla", 0);

@@ -81,9 +81,12 @@ pub fn infer_findings<'a>(
             .filter(|_| !hidden.is_empty())
             .partition(|it| hidden.contains(&it.variable));
     // No invariant bounds the state between the steps of a composition.
-    let is_composition = |node: &Expr| matches!(node.kind, ExprKind::Builtin(crate::Builtin::Compose, _));
+    let is_composition =
+        |node: &Expr| matches!(node.kind, ExprKind::Builtin(crate::Builtin::Compose, _));
     let roots = formulas.iter().copied().chain([&behavior.next]);
-    let has_composition = specification.find_used_node(roots, is_composition).is_some();
+    let has_composition = specification
+        .find_used_node(roots, is_composition)
+        .is_some();
     for test in visible_tests.iter().filter(|_| !has_composition) {
         let elements = inference
             .infer_operand(test.set, &Scope::default())

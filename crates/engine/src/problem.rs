@@ -89,6 +89,15 @@ impl Problem {
         failure.map(ViolationKind::StepFailed) == Some(kind)
     }
 
+    /// Whether a violation of `kind` is an overflow of the layout or a limit of the compiled code.
+    /// The oracle has neither, so it may build a successor of unbounded size instead.
+    pub(crate) fn is_capacity_failure(&self, kind: ViolationKind) -> bool {
+        let (ViolationKind::StepFailed(id) | ViolationKind::PropertyFailed(id)) = kind else {
+            return false;
+        };
+        self.is_overflow(kind) || self.model.get_description().failures[id as usize].is_limit
+    }
+
     /// Whether the firings from the level of a violation are not counted. Those that overflow the
     /// layout are unknown, so their count would depend on it.
     pub(crate) fn omits_last_firings(&self) -> bool {

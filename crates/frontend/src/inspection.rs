@@ -93,6 +93,7 @@ fn collect_facts<I: Interpreter>(
     let has_step_property = properties
         .iter()
         .any(|property| matches!(property.form, Form::Step(_)));
+    let mut successors = Vec::new();
     for declaration in 0..outline.rules.len() {
         for firing in interpreter.fire_declaration(declaration, &[], Some(state)) {
             facts.covers_hit.extend(firing.covers_hit);
@@ -121,12 +122,17 @@ fn collect_facts<I: Interpreter>(
                                 }
                             });
                     facts.step_values.push(step_values.collect());
-                    facts
-                        .successors
-                        .push((declaration, interpreter.describe_state(&next)));
+                    successors.push((declaration, next));
                 }
             }
         }
+    }
+    // Beside a violation, compiled code may not have bounded the size of a successor, and its
+    // description can be exponentially larger than its shared representation.
+    if facts.violation.is_none() {
+        facts.successors = (successors.iter())
+            .map(|(declaration, next)| (*declaration, interpreter.describe_state(next)))
+            .collect();
     }
     Ok(())
 }

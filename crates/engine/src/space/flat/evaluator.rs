@@ -118,6 +118,7 @@ impl BatchEvaluator {
         self.compiled.check_abort()?;
         if let (Some(violation), Some(oracle)) =
             (&findings.violation, &self.compiled.problem.oracle)
+            && !self.compiled.problem.is_capacity_failure(violation.kind)
         {
             oracle.report_violation(&violation.state);
         }

@@ -2,7 +2,7 @@
 //! with the feature `planted-faults`.
 //!
 //! `FLEETCHECK_BREAKPOINT_DIR` names a directory. Its file `breakpoint` holds a step's name, such as
-//! `sets/exploring`, or `exploring` for either space, and a minimum level. The rounds of a liveness step
+//! `sets/exploring`, or `exploring` for either space, or several with `|` between them, and a minimum level. The rounds of a liveness step
 //! count as its levels. A member that has computed such a step and sent its batches writes the level
 //! to `hit-PID`. It withholds its report until `breakpoint` changes.
 
@@ -92,7 +92,9 @@ pub fn wait_at_breakpoint(search: &Search, compiled: &CompiledProblem) -> Result
         RoundStep::Liveness(_) => round,
         _ => search.ledger.get_level_count(),
     };
-    if !step_name.ends_with(name) || !min_level.parse().is_ok_and(|min| level >= min) {
+    if !name.split('|').any(|it| step_name.ends_with(it))
+        || !min_level.parse().is_ok_and(|min| level >= min)
+    {
         return Ok(());
     }
     let hit_path = directory.join(format!("hit-{}", std::process::id()));

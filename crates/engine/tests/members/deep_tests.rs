@@ -32,7 +32,9 @@ fn create_narrow_problem(text: &str, widening_threshold: u64) -> Problem {
 #[test]
 fn a_further_level_adds_less_than_a_byte_to_reports_and_the_log() {
     let [shallow, deep] = [100_000, 400_000].map(|depth| {
-        let problem = create_deep_problem(depth, 20);
+        let mut problem = create_deep_problem(depth, 20);
+        // Otherwise the only owner also reports after every few seconds.
+        problem.tuning.ignore_speeds = true;
         let (mut cluster, mut report_bytes) = (Cluster::new(&problem, 2), 0);
         while count_ledger_levels(&cluster.committed) == 0 {
             let report = cluster.compute_round().unwrap();

@@ -166,7 +166,9 @@ fn interrupt_and_resume(
     let child = if arguments.contains("--local-cluster") && !arguments.contains(EVERY_LEVEL) {
         start_check("inventory", 0).0
     } else {
-        let (child, resumed_level) = start_check(&format!("{space}/rebuilding"), 0);
+        // Nothing is repeated if the last piece was committed.
+        let (child, resumed_level) =
+            start_check(&format!("{space}/rebuilding|{space}/exploring"), 0);
         assert!(
             resumed_level + 2 >= interrupted_level,
             "{command}: resumed at {resumed_level}"

@@ -133,3 +133,18 @@ flat 3.5 s was rejected: after an interval of 1.2 s it would leave a stalled mac
 A run that had every connected worker ended for good when it ran out of memory, even if a third had been paused for 12 s.
 It now waits up to 5 min while a worker is missing. Any attempt after a loss starts without checkpoints, because those
 would keep the states on the survivors, and shards move only during the exploration.
+
+## Suspicion, once an eviction costs a piece
+
+A silent loss stalled all members for 3.5 s, which is most of what a loss now costs. A shorter session timeout would also close the sessions of a loaded leader, and give healthy workers a backoff. So the
+session keeps its timeout, and a member whose heartbeat is 1 s late only leaves the epoch. In the simulation the next epoch starts within 1.7 s on 6 workers, and within 2.5 s on 600.
+
+- A suspect that is heard again joins at once, and suspicion then pauses for 2 min. A machine or a network that stalls regularly costs one eviction.
+- With over a third of the members late, nobody is suspected. My first version checked only that, and evicted the last third when the leader's links returned one by one. It now waits 1 s more.
+- After the exploration a loss still repeats a liveness check, so only the session timeout applies.
+
+The cost of an eviction no longer grows with the age of a run, and the straggler rule relied on that growth to forgive three stalls of 3 s. A debt now shrinks twice as fast as it grows. A worker with a
+tenth of a core was evicted after 9 s, because its debt had to exceed the tolerance plus the cost; it is now the greater of the two.
+
+A backoff grew with every loss within 20 min, which a preemptible machine meets in any long run. It now starts over once the worker has served for longer than its loss stalls all members.
+The same time, 2 s for each member, replaces the fixed 60 s of the token workers' crash loops, so those that fail slowly get a backoff on a large cluster too.

@@ -26,6 +26,10 @@ pub enum Hook {
     SkipReplay,
     /// Plants a fault: an epoch discards the open levels.
     DiscardOpenLevels,
+    /// Plants a fault: no delta has what an aborted round has inserted.
+    ForgetAbortedInserts,
+    /// Plants a fault: a restored shard does not compare its candidates with its closed levels.
+    IgnoreRestoredLevels,
     /// Makes `run_round` leave its chunks in the queue, so that a single-threaded simulator can
     /// interleave thieves with `Engine::take_deferred_chunk`.
     DeferChunks,

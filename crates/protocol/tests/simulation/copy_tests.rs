@@ -26,7 +26,9 @@ fn create_counter_workload() -> EngineWorkload {
         ignore_speeds: true,
         ..Tuning::default()
     };
-    EngineWorkload::from_problem(create_counters("", tuning)).add_copies()
+    let mut problem = create_counters("", tuning);
+    problem.hooks.enabled.push(Hook::FewShards);
+    EngineWorkload::from_problem(problem).add_copies()
 }
 
 /// Searches the counters on 6 workers, which takes about a minute. The faults are at the given seconds.
@@ -191,9 +193,11 @@ fn each_planted_defect_of_the_model_is_caught() {
         Hook::KeepCounters,
         Hook::CountReplays,
         Hook::SkipReplay,
+        Hook::ForgetAbortedInserts,
+        Hook::IgnoreRestoredLevels,
         Hook::SkipRollback,
     ] {
-        let error = (0..40).find_map(|seed| {
+        let error = (0..200).find_map(|seed| {
             let random = &mut ChaCha8Rng::seed_from_u64(seed);
             let (mut scenario, expected) = generate_scenario(random, create_counter_workload());
             scenario.planted_fault = Some(PlantedFault::Engine(hook));

@@ -87,6 +87,8 @@ impl<S: StateSpace> Shard<S> {
             memory: MemoryAccount::new(&storage.budget),
         };
         shard.adopt_chain();
+        let hooks = &space.get_compiled().problem.hooks;
+        shard.is_warm |= hooks.contains(Hook::IgnoreRestoredLevels) && shard.candidates.is_empty();
         shard
     }
 
@@ -304,6 +306,9 @@ impl<S: StateSpace> Shard<S> {
     /// Removes the closed levels that are not committed. If there are any, it also removes the open level.
     pub fn discard_uncommitted_levels(&mut self, context: &mut S::Context) -> RoundResult {
         let level_count = self.position.level_count;
+        if (self.space.get_compiled().problem.hooks).contains(Hook::ForgetAbortedInserts) {
+            self.space.mark_entries_saved(&mut self.table);
+        }
         if self.level_count == level_count {
             return Ok(());
         }

@@ -30,6 +30,7 @@ const WAIT_SHARE_PER_DOUBLING: f64 = 0.03;
 const RESIZING_COST: f64 = 0.05;
 /// Shards move to idle members only if the rest of the search is this large, relative to the ledger.
 pub const MIN_GROWTH_FOR_MOVES: f64 = 0.05;
+const MIN_GROWTH_FOR_SPLITS: f64 = 0.5;
 /// Speeds are noisy, so shards are resized again only once the search has grown by this factor, or for
 /// this gain.
 const RESIZING_GROWTH_FACTOR: u64 = 5;
@@ -182,9 +183,13 @@ impl Balancer {
                 || total > RESIZING_GROWTH_FACTOR * self.entries_at_last_attempt);
         let threshold = (tuning.rebalance_threshold).unwrap_or(DEFAULT_REBALANCE_THRESHOLD);
         let is_overfull = load.excess_percentage > MAX_EXCESS_PERCENTAGE && load.excess > threshold;
+        // A split transfers the whole shard, and saves time only if other threads can take its parts.
+        let is_divisible = thread_count > self.used_count || is_overfull && self.used_count > 1;
+        let is_split_profitable =
+            is_memory_scarce || is_divisible && estimate_growth(ledger) > MIN_GROWTH_FOR_SPLITS;
         let is_uneven = is_overfull && is_memory_scarce
             || !are_planning && load.shortfall > threshold / 8
-            || load.oversized_shard / 4 > threshold;
+            || is_split_profitable && load.oversized_shard / 4 > threshold;
         // Members that join this late would cost more than they save, and no member fills up.
         let is_nearly_finished =
             tuning.rebalance_threshold.is_none() && estimate_growth(ledger) < MIN_GROWTH_FOR_MOVES;
@@ -287,6 +292,18 @@ mod tests {
     use super::*;
     use crate::search::levels::Level;
 
+    fn create_ledger(level_counts: &[u64]) -> Ledger {
+        let levels = level_counts.iter().map(|&entry_count| Level {
+            entry_count,
+            ..Level::default()
+        });
+        Ledger {
+            entry_count: level_counts.iter().sum(),
+            levels: levels.collect(),
+            ..Ledger::default()
+        }
+    }
+
     /// Returns the shares, relative to the mean, after levels of `level_counts` states in which
     /// the members took `seconds` for equal work.
     fn compute_shares(seconds: &[f64], level_counts: &[u64]) -> Vec<f64> {
@@ -296,15 +313,7 @@ mod tests {
         };
         let mut balancer = Balancer::new(vec![(capacity, 1.0); seconds.len()]);
         balancer.select_members(usize::MAX, BTreeSet::new());
-        let levels = level_counts.iter().map(|&entry_count| Level {
-            entry_count,
-            ..Level::default()
-        });
-        let ledger = Ledger {
-            entry_count: level_counts.iter().sum(),
-            levels: levels.collect(),
-            ..Ledger::default()
-        };
+        let ledger = create_ledger(level_counts);
         let micros = seconds.iter().map(|seconds| (1e6 * seconds) as u64);
         let load = Load {
             max_effort_micros: micros.clone().max().unwrap(),
@@ -348,6 +357,41 @@ mod tests {
         balancer.select_members(usize::MAX, BTreeSet::new());
         assert_eq!(balancer.weights, [512, 1536]);
         assert_eq!([0, 1].map(|member| balancer.is_slow(member)), [true, false]);
+    }
+
+    #[test]
+    fn a_large_shard_splits_only_for_other_threads_and_while_the_search_grows() {
+        let (growing, shrinking) = (&[10, 20, 40][..], &[1, 10, 40, 90, 120, 90, 40][..]);
+        for (thread_count, level_counts, is_split) in [
+            (4, growing, true),
+            (1, growing, false),
+            (4, shrinking, false),
+        ] {
+            let memory_limit = 1 << 30;
+            let mut balancer = Balancer::new([(
+                Capacity {
+                    thread_count,
+                    memory_limit,
+                },
+                1.0,
+            )]);
+            balancer.select_members(1, BTreeSet::new());
+            let load = Load {
+                oversized_shard: 1 << 30,
+                ..Load::default()
+            };
+            let step = balancer.request_measurement(
+                load,
+                &create_ledger(level_counts),
+                false,
+                &Tuning::default(),
+            );
+            assert_eq!(
+                step.is_some(),
+                is_split,
+                "{thread_count} threads, {level_counts:?}"
+            );
+        }
     }
 
     #[test]

@@ -19,8 +19,11 @@ pub const RECENT_LEVEL_COUNT: u32 = 2;
 /// No shard moves for a smaller excess over a member's share, unless another lacks this much of its own.
 const TOLERATED_EXCESS: f64 = 0.06;
 const TOLERATED_DEFICIT: f64 = 0.25;
+/// With more than these, as after a join, shards move at once.
+const URGENT_EXCESS: f64 = 1.0;
+const URGENT_DEFICIT: f64 = 0.7;
 /// A round of moves delays the members by about this long.
-const MOVE_NANOS: f64 = 5e7;
+const MOVE_NANOS: f64 = 1e8;
 /// After a move, ranking a level again takes this share of its time.
 const RANKING_SHARE: f64 = 0.1;
 /// A new owner needs this long to insert an entry of a cold shard into its visited set.
@@ -254,12 +257,12 @@ impl Search {
             WARMING_NANOS_PER_ENTRY * entry_count as f64 / thread_counts.iter().sum::<f64>();
         let is_due = !self.moves.is_empty()
             || tuning.ignore_speeds
-            || excess > 1.0
+            || excess > URGENT_EXCESS
+            || deficit > URGENT_DEFICIT
             || *lost_nanos > MOVE_NANOS + excess * warming_nanos;
         let is_nearly_finished =
             !is_memory_scarce && estimate_growth(&self.ledger) < MIN_GROWTH_FOR_MOVES;
-        if is_nearly_finished
-            || deficit < TOLERATED_DEFICIT && (excess < TOLERATED_EXCESS || !is_due)
+        if is_nearly_finished || !is_due || excess < TOLERATED_EXCESS && deficit < TOLERATED_DEFICIT
         {
             self.moves.set_targets(BTreeMap::new());
             return Vec::new();
@@ -302,7 +305,8 @@ impl Search {
             );
             let target = self.moves.get_target(shard).expect("it is ready") as usize;
             // All wait for an owner with twice its share for longer than for a cold shard.
-            let has_time = budgets[target] > 0.0 || -loads.deficits[owner] > loads.shares[owner];
+            let has_time = budgets[target] > 0.0
+                || -loads.deficits[owner] > URGENT_EXCESS * loads.shares[owner];
             budgets[target] -= compute_cost(shard, target)
                 + piece_nanos * loads.sizes[shard] / loads.shares[target];
             has_time

@@ -28,6 +28,8 @@ const MOVE_NANOS: f64 = 1e8;
 const RANKING_SHARE: f64 = 0.1;
 /// A new owner needs this long to insert an entry of a cold shard into its visited set.
 const WARMING_NANOS_PER_ENTRY: f64 = 120.0;
+/// A target takes the shards that it can load in its idle time of this many pieces.
+const WARMING_PIECE_COUNT: f64 = 2.0;
 /// Even a member with its full share waits for the others for this share of a piece.
 const MIN_IDLE_SHARE: f64 = 0.1;
 /// A member gets less work if it has less than this share of the median speed in this many pieces in a row,
@@ -249,6 +251,14 @@ impl Search {
         let (excess, deficit) = loads.measure_imbalance();
         let piece_micros = report.efforts.iter().map(|it| it.1.micros).max();
         let mut piece_nanos = 1000.0 * piece_micros.unwrap_or(0) as f64;
+        tracing::debug!(
+            excess,
+            deficit,
+            speed_factors = ?self.balancer.speed_factors,
+            efforts = ?report.efforts,
+            warming_count = shards.iter().filter(|it| it.is_warming).count(),
+            "measured the shards"
+        );
         let lost_nanos = &mut self.move_planner.lost_nanos;
         *lost_nanos = (*lost_nanos + (excess.min(1.0) - TOLERATED_EXCESS) * piece_nanos).max(0.0);
         // The keys' shares of a level drift, so shards move only once the excess has cost as much as that will.
@@ -288,8 +298,9 @@ impl Search {
         }
         let idle_shares =
             (loads.deficits.iter().zip(&loads.shares)).map(|(deficit, share)| deficit / share);
-        let mut budgets =
-            Vec::from_iter(idle_shares.map(|share| (share + MIN_IDLE_SHARE) * piece_nanos));
+        let mut budgets = Vec::from_iter(
+            idle_shares.map(|share| (share + MIN_IDLE_SHARE) * WARMING_PIECE_COUNT * piece_nanos),
+        );
         let compute_cost = |shard: usize, member: usize| {
             shards[shard].entry_count as f64 * WARMING_NANOS_PER_ENTRY / thread_counts[member]
         };

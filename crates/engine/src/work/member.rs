@@ -430,7 +430,11 @@ impl<S: StateSpace> Executor for ShardExecutor<S> {
         let chunks: Vec<_> =
             postcard::from_bytes(chunk).map_err(describe_error("malformed chunk"))?;
         if self.has_failed {
-            return Ok(Report::default());
+            // The chunk is dropped, so a failure in the idle time must void this round too.
+            return Ok(Report {
+                interruption: self.early_report.interruption,
+                ..Report::default()
+            });
         }
         let end = input.search.get_piece_end(step);
         let result = self.open_round(Some(input), Some(end), |round| {

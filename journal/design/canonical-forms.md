@@ -52,6 +52,28 @@ and both are sent or lost together. Indexes and counts are functions of the stat
 Successors outside the constraint go through a direct-mapped set of rows whose invariants are known to hold, which took the lookups of Neon `t3_l2` from 1.05 s to 0.65.
 It is emptied when a test fails. Both filters pause while fewer than an eighth of their rows repeat.
 
+## Long searches
+
+After 37 million rows of Neon `t4_l4`, 13% of the time went into decision trees. An inner table that had thrashed early stayed off until the rows had grown fourfold.
+It now gets another trial when its lookups have grown by half, and the limits on entries grow with the lookups, up to eight times. After 26 million rows no inner lookup
+bypassed a table, and trees and evaluator together took under 4%. A key of 65 to 128 bits is folded into two words, by vector instructions.
+
+**Soundness.** These rules only choose when a table is used or emptied. A folded key still has every bit of its mask.
+
+Two prefetches gave nothing, although most samples of both loops were on one load: 64 lookups in inner tables ahead (3.0% of Neon's time before, 3.9% after),
+and the images of codes without a branch (10% of the commit protocol's before, 12% after). Neither was kept.
+
+## Result, and what remains
+
+Neon `t3_l3` on one thread takes 64 s against the release's 110, in simultaneous runs, with a peak of 706 MiB against 804. That includes the engine's new store.
+No function has more than 9% of it. Each thread still learns its own tables and values: 154 MiB after 24 million states of `t4_l4`.
+
+On `t4_l4`, the rate fell from about 190,000 states a second to 75,000 to 130,000 after the first split of shards. The probable cause is that a batch then has fewer siblings,
+whose common successors the filters drop.
+
+None of this helps CCF, which has no symmetry: 94% of its inner lookups bypass their tables, and a tenth of its time is the cache miss of one edge per lookup.
+With 7 entries of history, its violation is named after 8 s of a run of 16, because the level still has to finish for a deterministic schedule.
+
 ## Tests
 
 Random specifications with 12 kinds of variables and 4 kinds of groups compare every successor with the interpreter, every key with those of renamed images, and the digest with

@@ -5,7 +5,15 @@
 
 use std::collections::BTreeMap;
 
-use super::maps::PermutationMap;
+use crate::value::Value;
+
+pub struct PermutationMap {
+    pub permutation: Value,
+    /// The index of the inverse permutation.
+    pub inverse: usize,
+    /// By slot, the slot that gets its image.
+    pub targets: Vec<u32>,
+}
 
 /// A permutation has this factor if its code, restricted to `mask`, is `digit`.
 #[derive(Clone, Copy)]

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use fleetcheck_model::{Expander, Expansion, Fairness, Instance, Model, Outcome, PropertyKind};
 use fleetcheck_tla::{
-    Builtin, Diagnostic, Expr, ExprKind, Interpreter, Named, Specification, State, Symbol, Value,
+    Builtin, Diagnostic, Expr, ExprKind, Interpreter, Named, Specification, State, Value,
     load_files,
 };
 use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specification};
@@ -340,15 +340,7 @@ impl Reference<'_> {
         };
         let invariant_values = evaluate_invariants(state);
         for permutation in &specification.symmetry {
-            let rename =
-                |name| match permutation.apply_function(&Value::Model(Symbol::clone(&name))) {
-                    Some(Value::Model(image)) => image.clone(),
-                    _ => name,
-                };
-            let image: State = state
-                .iter()
-                .map(|value| value.rename_model_values(&rename))
-                .collect();
+            let image = symmetry::permute_state(permutation, state);
             if evaluate_invariants(&image) == invariant_values {
                 assert!(lowered.encode_state(&image).unwrap().starts_with(key));
             }

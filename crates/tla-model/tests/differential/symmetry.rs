@@ -91,19 +91,19 @@ fn generate_specification(random: &mut fastrand::Rng) -> Specification {
     load_specification(&module, &config)
 }
 
+pub fn permute_state(permutation: &Value, state: &State) -> State {
+    let rename = |name| match permutation.apply_function(&Value::Model(Symbol::clone(&name))) {
+        Some(Value::Model(image)) => image.clone(),
+        _ => name,
+    };
+    (state.iter().map(|it| it.rename_model_values(&rename))).collect()
+}
+
 fn list_images(specification: &Specification, state: &State) -> BTreeSet<State> {
     let (mut images, mut pending) = (BTreeSet::from([state.clone()]), vec![state.clone()]);
     while let Some(state) = pending.pop() {
         for permutation in &specification.symmetry {
-            let rename =
-                |name| match permutation.apply_function(&Value::Model(Symbol::clone(&name))) {
-                    Some(Value::Model(image)) => image.clone(),
-                    _ => name,
-                };
-            let image: State = state
-                .iter()
-                .map(|it| it.rename_model_values(&rename))
-                .collect();
+            let image = permute_state(permutation, &state);
             pending.extend(images.insert(image.clone()).then_some(image));
         }
     }

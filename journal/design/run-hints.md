@@ -10,7 +10,7 @@ A nightly run of an unchanged or slightly edited model repeated all planning and
 |---|---|
 | The trees | No. An edit invalidates them in ways that only a comparison of code could find, and a mistake would be a wrong verdict. |
 | The states on which trees grew, as values | No. Decoding needs the front end, and must survive damage. |
-| Those states as codes, with each field's name and the checksum exponent of each code | Yes. The exponent is a hash of the value in any layout, and a damaged file can only give other valid codes. |
+| Those states as codes, with each field's name and the checksum exponent of each code | Yes. The exponent is a hash of the value in any layout, and a checksum rejects a damaged file, whose codes might denote no value. |
 | The layout, or states as its samples | No. Members must derive equal layouts, so it would have to travel in the run. The overflow search, 0.5 s on Notebook, is repeated. |
 | The plan with its key, states, time and threads | Yes. With 90% of the same fields it is proposed once, without trials, and is tuned only when the run takes 1.5 times as long as the last. |
 

@@ -12,6 +12,7 @@ use itertools::Itertools;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Plan, SymbolicModel};
 
@@ -55,12 +56,16 @@ pub struct RememberedPlan {
 }
 
 fn read_file<T: DeserializeOwned>(path: &Path) -> Option<T> {
-    postcard::from_bytes(&std::fs::read(path).ok()?).ok()
+    let bytes = std::fs::read(path).ok()?;
+    let (checksum, content) = bytes.split_first_chunk()?;
+    postcard::from_bytes((*checksum == xxh3_64(content).to_le_bytes()).then_some(content)?).ok()
 }
 
 fn write_file(directory: &Path, path: &Path, content: &impl Serialize) -> std::io::Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
-    file.write_all(&postcard::to_stdvec(content).map_err(std::io::Error::other)?)?;
+    let content = postcard::to_stdvec(content).map_err(std::io::Error::other)?;
+    file.write_all(&xxh3_64(&content).to_le_bytes())?;
+    file.write_all(&content)?;
     Ok(file.persist(path).map(drop)?)
 }
 

@@ -40,7 +40,7 @@ const FIXED_ROUND_SECONDS: f64 = 0.15;
 /// The first round for a separate model for sets is shortened to its budget, but not below this.
 const MIN_TRIAL_ROUND_SECONDS: f64 = 0.04;
 /// Probes and the later versions of a learned model take about this multiple of the time of its first.
-const LEARNING_TIME_FACTOR: u32 = 5;
+const LEARNING_TIME_FACTOR: u32 = 2;
 
 type PlanTask = BackgroundTask<Option<Proposal>>;
 

@@ -480,7 +480,13 @@ fn schedule_planning(observation: &Observation) -> Option<Decision> {
 
 fn schedule_tuning(observation: &Observation) -> Option<Decision> {
     let (age, tuning) = (observation.current.seconds, observation.tuning);
-    let first_age = MIN_TUNING_AGE * observation.fleet.count_members().powf(IDLENESS_EXPONENT);
+    // The first levels of a learned model mostly learn, which no plan shortens.
+    let factor = match observation.is_learning && observation.event != Event::LevelOverran {
+        true => LEARNING_FACTOR,
+        false => 1.0,
+    };
+    let first_age =
+        factor * MIN_TUNING_AGE * observation.fleet.count_members().powf(IDLENESS_EXPONENT);
     observation
         .estimate_remainder()
         .filter(|_| age >= first_age.max(tuning.min_age))?;

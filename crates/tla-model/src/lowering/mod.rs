@@ -37,7 +37,7 @@ const MAX_CLOSED_START_STATE_COUNT: usize = 1 << 16;
 /// budget, and all together may use this many budgets.
 const MIN_OVERFLOW_SEARCH_SHARE: f64 = 0.25;
 const OVERFLOW_SEARCH_BUDGETS: f64 = 2.0;
-/// They then go on to this multiple, at a pace that is as many times slower. So only a long run gets that far.
+/// They then go on to this multiple, and the throttle charges its square for their time. So only a long run gets that far.
 const LATE_OVERFLOW_SEARCH_FACTOR: u32 = 8;
 /// The budget for sampling before an overflow search, in evaluated nodes.
 const OVERFLOW_SEARCH_SAMPLING_STEPS: u64 = 1 << 19;
@@ -197,7 +197,7 @@ pub fn lower_specification(
             (used_budgets < OVERFLOW_SEARCH_BUDGETS * f64::from(late_factor)).then_some(())?;
             let is_late = used_budgets >= OVERFLOW_SEARCH_BUDGETS;
             (options.throttle.iter())
-                .for_each(|it| it.charge_step(if is_late { late_factor } else { 1 }));
+                .for_each(|it| it.charge_step(if is_late { late_factor.pow(2) } else { 1 }));
             let findings = assembly.sample_with_trees(search_budget as usize, step_factor)?;
             is_complete = findings.overflowing_states.is_empty() && !findings.is_cut_off;
             used_budgets +=

@@ -10,7 +10,7 @@ An overflow search gave up after two budgets or at its step limit, a run after s
 |---|---|
 | Overflow searches | Go on to 16 budgets. One that reaches its step limit is repeated with twice the limit. The later ones count 64 times against the share of the run that preparation may take. |
 | Overflows of a closed layout | 12 |
-| Trees | 32 MB, plus 4 MB for each second after the first version, up to 256 MB. A run that exceeded them plans again later, as after any other return to the flat space. |
+| Trees | 32 MB, plus 128 KB for each second after the first version, up to 256 MB. At 4 MB the limit kept pace with hopeless trees. A run that exceeded them plans again later, as after any other return to the flat space. |
 
 The layout must be the same on all members, so its limits cannot read a clock. They are fixed and high, and only the *pace* follows the age of the run. A hopeless model thus loses at most 1/64 of the old share after the old limit. At 1/8, CCF's MultiNodeReads lost 4 s of 21.
 The limit on the translation of the first version is unchanged, because that step cannot be paced.

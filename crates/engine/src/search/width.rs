@@ -333,7 +333,7 @@ mod tests {
         };
         let keyed = Observation {
             storage: Storage::SetsWithKey,
-            ..observe_level(1, 50, 100_000)
+            ..observe_level(1, 50, 1_000_000)
         };
         let sequential = Observation {
             is_sequential: true,
@@ -376,7 +376,7 @@ mod tests {
             ("one member suffices again", observe_level(16, 5000, 500), 1),
             ("but they do not fit on one", fill_memory(observe_level(16, 100, 300)), 16),
             ("sets with a key", keyed, usize::MAX),
-            ("younger ones", Observation { search_micros: 50_000, ..keyed }, 1),
+            ("younger ones", Observation { search_micros: 500_000, ..keyed }, 1),
             ("shrinking ones", Observation { sent_count: 10, ..keyed }, 1),
             ("beside one large member", Observation { thread_ratio: 2, ..keyed }, 1),
             ("sets without a key", Observation { storage: Storage::SetsWithoutKey, ..keyed }, 1),

@@ -25,7 +25,7 @@ const QUIET_STATE_COUNT: usize = 1 << 9;
 const MAX_EXPLORATION_WORK: u64 = 1 << 21;
 /// The trees of the first version may take the least of these sizes. The limit then grows with the learner's age.
 const FOREST_BYTE_LIMITS: (usize, usize) = (32 << 20, 256 << 20);
-const FOREST_BYTES_PER_SECOND: usize = 4 << 20;
+const FOREST_BYTES_PER_SECOND: usize = 128 << 10;
 /// Bound on the states that are kept for a later run.
 const MAX_LEARNED_WORD_COUNT: usize = 1 << 20;
 

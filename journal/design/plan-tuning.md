@@ -52,7 +52,7 @@ The gain is therefore the geometric mean of both ratios, and a step with 1.3 tim
 
 ## When
 
-A search first tunes at 0.5 s (a learned model at 1.5 s, unless a level overruns), for half of its age. After a restart it waits for 1.5 times that age, so restarts lose a bounded multiple of the last one even if every claim is false. After a failure it waits
+A search first tunes at 1.3 s (at 0.5 s, `outbox.m` lost a quarter of its 3 s), or when a level overruns, for half of its age. After a restart it waits for 1.5 times that age, so restarts lose a bounded multiple of the last one even if every claim is false. After a failure it waits
 for 4 times the age, and the share halves: a good plan loses under a fifth of a run of 5 s, and under a tenth of one of 50 s. A long level is interrupted when a tuning is due, also after a resume, since the schedule is part of the inventory.
 
 ## The move of a learned model to sets

@@ -16,8 +16,8 @@ const FIRST_BUDGET_SECONDS: f64 = 0.15;
 const PLANNING_SHARE: f64 = 0.07;
 /// The share of the run for each round of a flat search, which has turned down a plan already.
 const FLAT_PLANNING_SHARE: f64 = 0.02;
-/// A search on sets first tunes its plan at this age, for this share of its age.
-const MIN_TUNING_AGE: f64 = 0.5;
+/// A search on sets first tunes its plan at this age, or at the second if a level overruns, for this share of its age.
+const MIN_TUNING_AGES: [f64; 2] = [1.3, 0.5];
 const TUNING_SHARE: f64 = 0.5;
 /// A search with a new plan is tuned at this multiple of the age of the last, so that restarts end.
 const RETUNING_FACTOR: f64 = 1.5;
@@ -480,13 +480,8 @@ fn schedule_planning(observation: &Observation) -> Option<Decision> {
 
 fn schedule_tuning(observation: &Observation) -> Option<Decision> {
     let (age, tuning) = (observation.current.seconds, observation.tuning);
-    // The first levels of a learned model mostly learn, which no plan shortens.
-    let factor = match observation.is_learning && observation.event != Event::LevelOverran {
-        true => LEARNING_FACTOR,
-        false => 1.0,
-    };
-    let first_age =
-        factor * MIN_TUNING_AGE * observation.fleet.count_members().powf(IDLENESS_EXPONENT);
+    let first_age = MIN_TUNING_AGES[usize::from(observation.event == Event::LevelOverran)]
+        * observation.fleet.count_members().powf(IDLENESS_EXPONENT);
     observation
         .estimate_remainder()
         .filter(|_| age >= first_age.max(tuning.min_age))?;

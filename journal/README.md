@@ -94,6 +94,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Recovery](design/recovery.md) | Sender logs, with re-expansion as the fallback |
 | [Recovery without rollback](design/recovery-without-rollback.md) | Pieces of a second, and copied chains of sorted runs; designed and modelled, not built |
 | [Copies](design/copies.md) | Groups of eight hold each chain, a drain is a loss at a commit, and shards move to their holders |
+| [Sorted runs](design/sorted-runs.md) | Blocks sorted on dictionary ranks, and shards that merge them instead of spilling a table |
 | [Token workers](design/token-workers.md) | Workers without a log or a stored id, and a leader whose state is bounded under turnover |
 | [Exhausted runs](design/exhausted-runs.md) | A run is repeated only if an allocation exceeds every capacity that has failed |
 | [Concurrent runs](design/concurrent-runs.md) | Large runs get disjoint shares of the workers, and small ones run beside them |

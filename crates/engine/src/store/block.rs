@@ -122,6 +122,8 @@ pub struct BlockHeader {
     pub row_count: u32,
     pub length: u64,
     checksum: u64,
+    /// The length and the checksum of the first bytes, which hold the states without their payloads.
+    states: (u64, u64),
 }
 
 /// At least one of the two is present.
@@ -139,6 +141,16 @@ pub struct Block {
 
 impl Block {
     pub fn new(row_count: usize, bytes: &[u8], memory: &Arc<BlockMemory>) -> Arc<Self> {
+        Self::with_payloads(row_count, bytes, bytes.len(), memory)
+    }
+
+    /// The payloads follow the first `state_length` of `bytes`.
+    pub fn with_payloads(
+        row_count: usize,
+        bytes: &[u8],
+        state_length: usize,
+        memory: &Arc<BlockMemory>,
+    ) -> Arc<Self> {
         memory.add_bytes(bytes.len() as isize);
         let resident = ResidentBytes {
             bytes: bytes.into(),
@@ -149,6 +161,7 @@ impl Block {
                 row_count: row_count as u32,
                 length: bytes.len() as u64,
                 checksum: xxh3_64(bytes),
+                states: (state_length as u64, xxh3_64(&bytes[..state_length])),
             },
             state: Mutex::new(BlockState {
                 resident: Some(resident),
@@ -176,6 +189,15 @@ impl Block {
 
     /// Returns the bytes, which have passed their checksum if they come from a file. An error is `InvalidData`.
     pub fn read_bytes(&self) -> io::Result<Arc<[u8]>> {
+        self.read_prefix((self.header.length, self.header.checksum))
+    }
+
+    /// Like [`Self::read_bytes`], but the payloads may be missing.
+    pub fn read_states(&self) -> io::Result<Arc<[u8]>> {
+        self.read_prefix(self.header.states)
+    }
+
+    fn read_prefix(&self, (length, checksum): (u64, u64)) -> io::Result<Arc<[u8]>> {
         let (file, offset) = match &*self.state.lock() {
             BlockState {
                 resident: Some(resident),
@@ -183,9 +205,9 @@ impl Block {
             } => return Ok(Arc::clone(&resident.bytes)),
             BlockState { location, .. } => location.clone().expect("an evicted block has a file"),
         };
-        let bytes = (file.read_bytes(offset, self.header.length))
+        let bytes = (file.read_bytes(offset, length))
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
-        match xxh3_64(&bytes) == self.header.checksum {
+        match xxh3_64(&bytes) == checksum {
             true => Ok(bytes.into()),
             false => Err(file.describe_corruption(offset)),
         }

@@ -17,7 +17,7 @@ use super::run::Run;
 pub use super::run::{RunKind, RunRef};
 use crate::search::position::Position;
 
-const FORMAT_VERSION: u64 = 1;
+const FORMAT_VERSION: u64 = 2;
 const LEVELS_EXTENSION: &str = ".levels";
 const DELTAS_EXTENSION: &str = ".deltas";
 

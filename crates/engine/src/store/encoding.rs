@@ -17,6 +17,9 @@ use crate::space::StateSpace;
 const MIN_BLOCK_LENGTH: usize = 32;
 /// Longer blocks are hardly smaller per row.
 const MAX_BLOCK_LENGTH: usize = 1 << 15;
+/// Blocks of candidates are shorter by up to this factor, but not below the length.
+pub const MAX_DELTA_DIVISOR: usize = 8;
+const MIN_DELTA_BLOCK_LENGTH: usize = 1536;
 /// Bounds the values of a block of large states.
 const MAX_BLOCK_WORDS: usize = 1 << 20;
 /// A merge has room for this many blocks.
@@ -51,6 +54,15 @@ pub fn get_block_length(space: &impl StateSpace, budget: &MemoryBudget) -> usize
         .clamp(MIN_BLOCK_LENGTH, MAX_BLOCK_LENGTH)
 }
 
+/// Returns the most rows of a new block of candidates. Those compress as well in short blocks, of which a merge holds more.
+pub fn get_delta_block_length<S: StateSpace>(space: &S, budget: &MemoryBudget) -> usize {
+    let length = get_block_length(space, budget);
+    match S::CAN_SPILL_PACKED {
+        true => length / (length / MIN_DELTA_BLOCK_LENGTH).clamp(1, MAX_DELTA_DIVISOR),
+        false => length,
+    }
+}
+
 /// Cuts `rows` into blocks of equal lengths, of at most `max_length`.
 pub fn encode_ranked_rows(
     rows: &RankedRows,
@@ -62,13 +74,17 @@ pub fn encode_ranked_rows(
     (0..block_count).map(move |index| {
         let range = index * row_count / block_count..(index + 1) * row_count / block_count;
         let bytes = BLOCK_CODEC.with_borrow_mut(|codec| codec.encode_block(rows, range.clone()));
-        Block::new(range.len(), &bytes, memory)
+        let state_length = BlockCodec::measure_states(&bytes).expect("it was just encoded");
+        Block::with_payloads(range.len(), &bytes, state_length, memory)
     })
 }
 
 /// Skips the payloads if `format` has none.
 pub fn decode_ranked_rows(block: &Block, format: &RowFormat) -> RoundResult<RankedRows> {
-    let bytes = block.read_bytes()?;
+    let bytes = match format.payload_length {
+        0 => block.read_states()?,
+        _ => block.read_bytes()?,
+    };
     let rows =
         BLOCK_CODEC.with_borrow_mut(|it| it.decode_block(&bytes, block.get_row_count(), format));
     Ok(rows.ok_or_else(|| EngineError::Internal("malformed block of states".into()))?)

@@ -23,7 +23,7 @@ use crate::space::StateSpace;
 const CHUNK_BYTES: usize = size_of::<ResidentChunk>() + 16;
 /// The memory of a section and of each of its blocks, besides their bytes.
 const SECTION_BYTES: usize = 200;
-const BLOCK_BYTES: usize = 160;
+const BLOCK_BYTES: usize = 180;
 
 struct ResidentChunk {
     level: u32,

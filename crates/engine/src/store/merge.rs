@@ -8,15 +8,15 @@ use fleetcheck_flat::{BlockBounds, Merger, RankedRows, RowFormat, SortedBlock};
 use super::Storage;
 use super::block::{Block, Section};
 use super::encoding::{
-    decode_ranked_rows, encode_ranked_rows, estimate_row_bytes, get_block_length,
+    MAX_DELTA_DIVISOR, decode_ranked_rows, encode_ranked_rows, estimate_row_bytes, get_block_length,
 };
 use crate::error::{RoundError, RoundResult};
 use crate::space::{KeyForm, StateSpace};
 
-/// More sections are merged in several passes.
-const MAX_INCLUDED_COUNT: usize = 16;
+/// More sections are merged in several passes. More fit if their blocks are as short as those of deltas.
+const MAX_INCLUDED_COUNT: usize = 8;
 /// The memory of a window with its copies, as a multiple of that of its rows.
-const WINDOW_FACTOR: usize = 6;
+const WINDOW_FACTOR: usize = 5;
 const MIN_WINDOW_LENGTH: usize = 128;
 /// A longer window leaves the processor's cache.
 const MAX_WINDOW_LENGTH: usize = 1 << 17;
@@ -108,9 +108,16 @@ impl<'a, S: StateSpace> SectionMerger<'a, S> {
         let mut included = Vec::from(included);
         included.sort_by_cached_key(|section| section.count_rows());
         let mut included = VecDeque::from(included);
-        while included.len() > MAX_INCLUDED_COUNT {
-            let count = (included.len() - MAX_INCLUDED_COUNT + 1).min(MAX_INCLUDED_COUNT);
-            let union = self.unite_sections(&Vec::from_iter(included.drain(..count)))?;
+        let lengths = included
+            .iter()
+            .flat_map(|it| &it.blocks)
+            .map(|it| it.get_row_count());
+        let block_length = get_block_length(self.space, &self.storage.budget);
+        let factor = (block_length / lengths.max().unwrap_or(1).max(1)).clamp(1, MAX_DELTA_DIVISOR);
+        let (max_count, max_length) = (MAX_INCLUDED_COUNT * factor, block_length / factor);
+        while included.len() > max_count {
+            let count = (included.len() - max_count + 1).min(max_count);
+            let union = self.write_union(&Vec::from_iter(included.drain(..count)), max_length)?;
             included.push_back(union);
         }
         let key_format = RowFormat {
@@ -142,9 +149,20 @@ impl<'a, S: StateSpace> SectionMerger<'a, S> {
         Ok(())
     }
 
-    /// Returns the union of `sections`, which is on disk if memory is short.
+    /// Returns the union of `sections`, on disk.
     pub fn unite_sections(&self, sections: &[Arc<Section>]) -> RoundResult<Arc<Section>> {
-        let mut writer = SectionWriter::new(self.space, self.storage);
+        self.write_union(sections, get_block_length(self.space, &self.storage.budget))
+    }
+
+    fn write_union(
+        &self,
+        sections: &[Arc<Section>],
+        block_length: usize,
+    ) -> RoundResult<Arc<Section>> {
+        let mut writer = SectionWriter {
+            block_length,
+            ..SectionWriter::new(self.space, self.storage)
+        };
         self.visit_difference(sections, &[], |rows| writer.append_rows(rows))?;
         let section = writer.into_section();
         self.storage.spill_blocks(&section.blocks)?;

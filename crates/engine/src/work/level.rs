@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use super::executor::RoundInput;
 use super::frontier::{Frontier, TaskQueues};
 use super::level_numbers::LevelNumbers;
+use super::owned_shards::OwnedShards;
 use super::round::Round;
 use super::router::Destinations;
 use super::threads::ThreadState;
@@ -33,6 +34,8 @@ const MAX_NARROW_ENTRIES: u64 = 1 << 14;
 const MAX_NARROW_TIME: std::time::Duration = std::time::Duration::from_millis(20);
 /// Other runs can lower the available memory to 0, which must not clear the dictionaries in every piece.
 const MIN_CLEARED_BYTES: u64 = 4 << 20;
+/// Clearing small dictionaries often costs less than a codec with more columns, so a choice assumes this much memory.
+const MIN_CHOICE_BYTES: u64 = 128 << 20;
 
 /// Closes `level` of `shard`. Returns it with its entries. If it
 /// `may_pause`, it returns `None` when garbage should be collected first.
@@ -59,6 +62,11 @@ fn close_level<S: StateSpace>(
     Ok(Some(closed))
 }
 
+/// A deep search would have to rebuild its archive.
+fn can_clear_dictionaries<S: StateSpace>(shards: &OwnedShards<S>) -> bool {
+    shards.storage.directory.is_some() && shards.map.shards.len() > 1
+}
+
 /// Clears the dictionaries if they have outgrown their share. They then hold only the values of later pieces.
 fn bound_dictionaries<S: StateSpace>(round: &mut Round<S>, step: LevelStep) -> RoundResult {
     let Destinations {
@@ -74,12 +82,7 @@ fn bound_dictionaries<S: StateSpace>(round: &mut Round<S>, step: LevelStep) -> R
     );
     let is_due = bytes > max_bytes.max(MIN_CLEARED_BYTES)
         || bytes > 0 && hooks.contains(Hook::ClearDictionaries) && step.level % 3 == 2;
-    // A deep search would rebuild its archive.
-    if !is_due
-        || shards.storage.directory.is_none()
-        || shards.map.shards.len() == 1
-        || !shards.retired.is_empty()
-    {
+    if !is_due || !can_clear_dictionaries(shards) || !shards.retired.is_empty() {
         return Ok(());
     }
     tracing::debug!(step.level, bytes, "clearing the dictionaries");
@@ -102,6 +105,10 @@ fn update_encoding<S: StateSpace>(destinations: &Destinations<S>, step: LevelSte
         let is_due = step.may_change_encoding
             || free_bytes
                 < memory_shares::MIN_FREE_WITHOUT_CODEC_CHOICE.compute_bytes(available_bytes);
+        let available_bytes = match can_clear_dictionaries(destinations.shards) {
+            true => available_bytes.max(MIN_CHOICE_BYTES),
+            false => available_bytes,
+        };
         (destinations.space).update_encoding(available_bytes, step.level, is_due);
     }
 }

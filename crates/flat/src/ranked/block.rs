@@ -239,6 +239,12 @@ impl BlockCodec {
         [header, states, payloads].concat()
     }
 
+    /// Returns the length of the part of the encoded block `bytes` that suffices to decode it without payloads.
+    pub fn measure_states(bytes: &[u8]) -> Option<usize> {
+        let (header, frames) = postcard::take_from_bytes::<BlockHeader>(bytes).ok()?;
+        (bytes.len() - frames.len()).checked_add(header.compressed_state_length)
+    }
+
     /// Decodes a block of `row_count` rows with the words of `format`, in the columns that it was written with. The
     /// payloads are skipped if `format` has none. Returns `None` if `bytes` is malformed.
     pub fn decode_block(

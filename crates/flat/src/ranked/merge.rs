@@ -293,19 +293,30 @@ fn count_rows(slices: &[Slice]) -> usize {
     slices.iter().map(|(_, range)| range.len()).sum()
 }
 
+/// Returns the reversed state that about two thirds of the rows of `slices` do not exceed. There are at least two.
+fn get_cut_state(slices: &[Slice]) -> Vec<u64> {
+    let mut rows =
+        (slices.iter()).flat_map(|(rows, range)| range.clone().map(move |index| (rows, index)));
+    let (rows, index) = rows
+        .nth(2 * count_rows(slices) / 3 - 1)
+        .expect("it is a row");
+    rows.get_reversed_state(index)
+}
+
 /// Returns the states of some streams that other streams lack, in ascending *windows*.
 pub struct Merger<I: Iterator> {
     format: RowFormat,
     rank_length: usize,
     /// Each included stream has at least this many rows loaded, and at most one block more.
     min_loaded_count: usize,
+    max_window_length: usize,
     included: Vec<Input<I>>,
     excluded: Vec<Input<I>>,
 }
 
 impl<I: Iterator<Item: SortedBlock<Error = E>>, E> Merger<I> {
     /// The `included` streams have the payloads of `format`. Of equal states, the row whose last `rank_length`
-    /// words are least stays. A window has about `window_length` rows before rows are removed.
+    /// words are least stays. A window has at most `window_length` rows, or one of each stream, before rows are removed.
     pub fn new(
         format: RowFormat,
         rank_length: usize,
@@ -316,6 +327,7 @@ impl<I: Iterator<Item: SortedBlock<Error = E>>, E> Merger<I> {
             format,
             rank_length,
             min_loaded_count: (window_length / included.len().max(1)).max(1),
+            max_window_length: window_length.max(included.len()),
             included: included.into_iter().map(Input::new).collect(),
             excluded: excluded.into_iter().map(Input::new).collect(),
         }
@@ -329,9 +341,19 @@ impl<I: Iterator<Item: SortedBlock<Error = E>>, E> Merger<I> {
         let inputs = self.included.iter_mut();
         let last_blocks =
             inputs.filter_map(|input| input.remaining.peek().and(input.loaded.back()));
-        let bound = (last_blocks.map(|it| it.get_reversed_state(it.get_row_count() - 1))).min();
-        let slices = self.included.iter();
-        let slices = Vec::from_iter(slices.map(|input| input.list_slices(bound.as_deref())));
+        let mut bound = (last_blocks.map(|it| it.get_reversed_state(it.get_row_count() - 1))).min();
+        let slices = loop {
+            let slices = self
+                .included
+                .iter()
+                .map(|it| it.list_slices(bound.as_deref()));
+            let slices = Vec::from_iter(slices);
+            if slices.iter().map(|it| count_rows(it)).sum::<usize>() <= self.max_window_length {
+                break slices;
+            }
+            let longest = slices.iter().max_by_key(|it| count_rows(it));
+            bound = longest.map(|slices| get_cut_state(slices));
+        };
         let row_counts = Vec::from_iter(slices.iter().map(|slices| count_rows(slices)));
         let mut window = RankedRows::concatenate(&slices.concat(), &self.format);
         match row_counts.iter().filter(|&&count| count > 0).count() {

@@ -134,7 +134,10 @@ fn a_merge_of_blocks_of_any_codecs_equals_that_of_maps() {
                 payload_length: [payload_length, 0][side],
                 ..format.clone()
             };
-            let decode_block = |(bytes, row_count): (Vec<u8>, usize)| {
+            let decode_block = |(mut bytes, row_count): (Vec<u8>, usize)| {
+                if decoded_format.payload_length == 0 {
+                    bytes.truncate(BlockCodec::measure_states(&bytes).unwrap());
+                }
                 let rows = BlockCodec::default()
                     .decode_block(&bytes, row_count, &decoded_format)
                     .unwrap();
@@ -147,11 +150,13 @@ fn a_merge_of_blocks_of_any_codecs_equals_that_of_maps() {
                 Vec::from_iter(blocks.into_iter().map(decode_block)).into_iter()
             }))
         });
-        let mut merger = Merger::new(format.clone(), rank_length, random.usize(..500), streams);
+        let window_length = random.usize(4..500);
+        let mut merger = Merger::new(format.clone(), rank_length, window_length, streams);
         let mut actual = Vec::new();
         while let Some(window) = merger.merge_window().unwrap() {
             append_states(&window, &format, &mut actual);
             window_count += 1;
+            assert!(window.get_row_count() <= window_length, "seed {seed}");
             if let row_count @ 1.. = window.get_row_count() {
                 let (mut codec, mut decoded) = (BlockCodec::default(), Vec::new());
                 let bytes = codec.encode_block(&window, 0..row_count);

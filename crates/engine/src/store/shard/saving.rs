@@ -13,7 +13,7 @@ use crate::store::archive::{Archive, MIN_ARCHIVED_LEVEL};
 use crate::store::block::Section;
 use crate::store::chain::RunKind;
 use crate::store::directory::Importance;
-use crate::store::encoding::{encode_blocks, get_block_length};
+use crate::store::encoding::{encode_blocks, get_block_length, get_delta_block_length};
 use crate::store::memory::{Pressure, Workspace, describe_write_error};
 use crate::store::summaries::Summaries;
 
@@ -58,7 +58,7 @@ impl<S: StateSpace> Shard<S> {
                 ..
             },
         ) = (&*self.space, &self.storage);
-        let block_length = get_block_length(space, budget);
+        let block_length = get_delta_block_length(space, budget);
         let (blocks, _) = encode_blocks((space, context), entries, block_length, block_memory)?;
         Ok(Section::from_blocks(blocks))
     }

@@ -36,7 +36,7 @@ fn a_further_level_adds_less_than_a_byte_to_reports_and_the_log() {
         // Otherwise the only owner also reports after every few seconds.
         problem.tuning.ignore_speeds = true;
         let (mut cluster, mut report_bytes) = (Cluster::new(&problem, 2), 0);
-        while count_ledger_levels(&cluster.committed) == 0 {
+        while count_ledger_levels(&cluster.committed) <= depth as usize - 2000 {
             let report = cluster.compute_round().unwrap();
             report_bytes += report.len();
             cluster.close_round(&report).unwrap();

@@ -72,7 +72,19 @@ about 300 bytes a block and 200 a section.
 
 The empty cells were counted twice by my script. The changes of the last row but one were not measured separately.
 
-RESULTS
+| Neon, before the last two changes below | CPU seconds | Read and written | Peak disk |
+|---|---|---|---|
+| In memory (2.4 GiB) | 476 | 6 | 4.9 |
+| In 490 MiB | 717 | 61 | 5.2 |
+
+| Log on 4 workers of one thread, with two copies | CPU seconds | Peak disk |
+|---|---|---|
+| In memory (490 MiB each) | 213 | 4.2 |
+| In 64 MiB each | Out of memory at 45% and at 61% | |
+| The same with bounded windows | 489 | 6.3 |
+
+A worker has about 30 MiB that nothing charges. In 64 MiB it stays so near its limit that it returns free memory all the time, which is a fifth of that CPU time.
+
 
 - **The ownership key matters more than the format.** Hashing whole states into 64 shards destroys the products that make a sorted run small. A sole
   member chooses a key at 500,000 states, if the forecast repays the move.
@@ -86,6 +98,10 @@ RESULTS
   between them. Before, each of the last ten levels scanned everything.
 - **Becoming warm** is a ski rental: a shard that fits is loaded once its merges, with the next one, cost as much. My first rule counted only scans.
   But the first merge of a restored shard summarizes all its levels, which costs as much as loading them.
+- **My first merge was not bounded.** A window ended at the least last loaded state of the *unfinished* streams, so the last window had every loaded row: four
+  times its share. Now a window is cut until it fits.
+- **A scan reads no payloads.** Neon's origins are most of its levels, so the states of a block have a checksum of their own. Its hot shards had over 16 deltas,
+  and so a second pass, which shorter blocks now avoid. I have not measured Neon again.
 
 Sets cannot be merged as rows. A cold shard of sets loads a summary of its union when it closes a level. A deep search keeps its Bloom filters, since
 it cannot scan for each level.

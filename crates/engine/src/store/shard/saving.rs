@@ -8,7 +8,6 @@ use super::Shard;
 use crate::error::RoundResult;
 use crate::search::position::Position;
 use crate::space::StateSpace;
-use crate::store::Storage;
 use crate::store::archive::{Archive, MIN_ARCHIVED_LEVEL};
 use crate::store::block::Section;
 use crate::store::chain::RunKind;
@@ -35,30 +34,16 @@ impl<S: StateSpace> Shard<S> {
         context: &mut S::Context,
         level_count: u32,
     ) -> RoundResult {
-        let (
-            space,
-            Storage {
-                budget,
-                block_memory,
-                ..
-            },
-        ) = (&*self.space, &self.storage);
-        let block_length = get_block_length(space, budget);
+        let (space, block_memory) = (&*self.space, &self.storage.block_memory);
+        let block_length = get_block_length(space, &self.storage.budget);
         (self.history).encode_levels((space, context), level_count, block_length, block_memory)?;
         self.account_memory();
         Ok(())
     }
 
     fn encode_section(&self, context: &mut S::Context, entries: &[u64]) -> RoundResult<Section> {
-        let (
-            space,
-            Storage {
-                budget,
-                block_memory,
-                ..
-            },
-        ) = (&*self.space, &self.storage);
-        let block_length = get_delta_block_length(space, budget);
+        let (space, block_memory) = (&*self.space, &self.storage.block_memory);
+        let block_length = get_delta_block_length(space, &self.storage.budget);
         let (blocks, _) = encode_blocks((space, context), entries, block_length, block_memory)?;
         Ok(Section::from_blocks(blocks))
     }

@@ -42,3 +42,15 @@ Evaluating a constructor on every possible entry, as filters over sets do, had g
 - An operator that returns an opaque accumulator without a query returns every accumulator. A fold whose order is watched for the `SYMMETRY` takes no shortcut, so its doubt does not depend on the layout.
 
 `tests/differential/bags.rs` generates specifications with all of these idioms, with histories, and with keys and counts of other kinds. Of 100, between 21 and 65 reach each shortcut, and the tests catch seven planted faults.
+
+## Later changes
+
+| Change | Why it is sound | Effect (single runs of a development build on a loaded machine, equal digests) |
+|---|---|---|
+| The elements of the remainder are merged into the flagged ones, without a sort | Both lists are sorted, and they are disjoint. The tests catch `UnmergedElement`. | Not timed alone |
+| A table with masks of flags is reset as other tables are | A table only caches results. | etcd 18.6 to 16.8 s |
+| A filter over a set of more than 8 flags with a remainder is a collection | As for bags. The tests catch `UncollectedElement`. | KIP-966 13.2 to 10.2 s, Kafka 3.5 8.4 to 7.3 s, KIP-853 9.8 to 9.4 s, MultiPaxos 2.25 to 2.54 s |
+
+## What is missing
+
+A sequence is still one slot, so CCF gains nothing. A full overflow area still restarts the search. Bags do not run on sets.

@@ -41,6 +41,10 @@ pub enum PlantedFault {
     UncoveredGuard,
     /// The parts of a split conjunction lack its last conjunct.
     DroppedConjunct,
+    /// A fork visits the elements without a flag after all others.
+    UnmergedElement,
+    /// A filter over a set collects nothing.
+    UncollectedElement,
 }
 
 #[cfg(feature = "planted-faults")]

@@ -228,6 +228,9 @@ pub trait Tracer {
     /// The traversal reads whether `element` is comparable with those of the set in `slot`.
     fn read_comparability(&mut self, _codec: &ValueCodec, _slot: usize, _element: Value) {}
 
+    /// The traversal reads the flags of a fork that are not yet known to have an empty subtree.
+    fn read_flags_of_fork(&mut self) {}
+
     /// Whether the tracer's owner visits the elements of the set in `slots` itself.
     fn defers_elements(&mut self, _slots: std::ops::Range<usize>) -> bool {
         false

@@ -1,5 +1,7 @@
 //! The traversal of decision trees.
 
+use smallvec::SmallVec;
+
 use super::edges::{find_edge, shorten_edge};
 use super::forest::{find_first_flag_cell, get_runs};
 use super::nodes::DESCRIPTOR_LENGTH;
@@ -10,7 +12,7 @@ use crate::layout::list_bits;
 use crate::planted::PlantedFault;
 use crate::value::Value;
 
-pub type ElementList = smallvec::SmallVec<[Value; 8]>;
+pub type ElementList = SmallVec<[Value; 8]>;
 
 impl Forest {
     /// Follows the tree in `cell`, and appends the index of each step that it reaches to `steps`.
@@ -247,6 +249,7 @@ impl Forest {
         if layout.slots[last_slot].is_bag_scalar {
             tracer.read_slot(last_slot - 1);
         }
+        tracer.read_flags_of_fork();
         let empty_masks = &self.nodes[node + 1 + DESCRIPTOR_LENGTH..];
         for (run, empty_mask) in get_runs(inputs, shape).iter().zip(empty_masks) {
             tracer.read_bits(run.bits, !empty_mask);
@@ -310,32 +313,37 @@ impl Forest {
             }
             return Ok(());
         }
-        // Only elements with a subtree need to be merged with the flags.
-        let is_relevant =
-            |&other: &Value| find_cell(self, other).is_none_or(|cell| self.nodes[cell] != EMPTY);
-        if others
-            .iter()
-            .chain(inputs.get_rare_keys(shape))
-            .any(is_relevant)
-        {
-            for (element, flag) in inputs.list_elements(shape).map_err(Stop::Fault)? {
-                let cell = flag.map_or_else(
-                    || find_cell(self, element),
-                    |flag| Some(first_flag_cell + flag),
-                );
-                visit(self, cell.ok_or(Stop::Unknown)?)?;
+        // Only elements with a subtree need to be merged with the flags. An unknown one has no cell.
+        let (store, rare_keys) = (&inputs.codec.store, inputs.get_rare_keys(shape));
+        let mut pending = SmallVec::<[(Value, Option<usize>); 8]>::new();
+        for &element in others.iter().chain(rare_keys) {
+            let cell = find_cell(self, element);
+            if cell.is_none_or(|cell| self.nodes[cell] != EMPTY) {
+                pending.push((element, cell));
             }
-            return Ok(());
         }
+        if !rare_keys.is_empty() {
+            pending.sort_unstable_by(|left, right| store.compare_values(left.0, right.0));
+        }
+        let mut pending = &pending[..];
         for (run, mask_index) in runs.iter().zip(node + 1 + DESCRIPTOR_LENGTH..) {
             for bit in list_bits(run.bits.read_code(&inputs.words) & !self.nodes[mask_index]) {
                 let cell = first_flag_cell + run.first_index + bit;
                 if self.nodes[cell] == EMPTY {
                     self.nodes[mask_index] |= 1 << bit;
+                    continue;
+                }
+                while let [(element, other_cell), rest @ ..] = pending
+                    && let flagged = inputs.get_flagged_element(shape, run.first_index + bit)
+                    && store.compare_values(*element, flagged).is_lt()
+                    && !PlantedFault::UnmergedElement.is_planted()
+                {
+                    visit(self, other_cell.ok_or(Stop::Unknown)?)?;
+                    pending = rest;
                 }
                 visit(self, cell)?;
             }
         }
-        Ok(())
+        (pending.iter()).try_for_each(|(_, cell)| visit(self, cell.ok_or(Stop::Unknown)?))
     }
 }

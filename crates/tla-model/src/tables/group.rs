@@ -58,6 +58,8 @@ pub struct Group {
     pub deferral: Deferral,
     /// Its traversals have met a fork over a large set.
     pub has_forks: bool,
+    /// Its mask has flags that a fork may since have found irrelevant.
+    pub has_flag_masks: bool,
     /// Its table has listed the elements of a fork.
     pub has_lists: bool,
     /// Its table alone has shown that its predicates hold in all sources of the current expansion.
@@ -218,6 +220,7 @@ pub struct ReadMask<'a> {
     /// The bits of all queries so far.
     pub read_width: u32,
     pub has_forks: bool,
+    pub has_flag_masks: bool,
 }
 
 impl Tracer for ReadMask<'_> {
@@ -259,6 +262,10 @@ impl Tracer for ReadMask<'_> {
             slots.len() as u32 - 1 + last.bits.width + last.extension.width > MAX_INLINE_SET_WIDTH;
         self.has_forks |= is_large;
         is_large && self.deferral >= Deferral::Elements
+    }
+
+    fn read_flags_of_fork(&mut self) {
+        self.has_flag_masks = true;
     }
 
     fn defers_query(&self) -> bool {

@@ -234,7 +234,8 @@ fn find_difference(seed: u64, libraries: &[PathBuf], coverage: &mut Coverage) ->
     (result.is_err()).then(|| format!("seed {seed}:\n{module}\n{config}"))
 }
 
-const FAULTS: [PlantedFault; 5] = [
+const FAULTS: [PlantedFault; 6] = [
+    PlantedFault::UnmergedElement,
     PlantedFault::IgnoredRareCount,
     PlantedFault::IgnoredSourceEdits,
     PlantedFault::KeptKey,

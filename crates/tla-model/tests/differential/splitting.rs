@@ -1,4 +1,4 @@
-//! Random handlers that share some of their guards, in a next-state action with a shared conjunct.
+//! Random handlers that share some of their guards, in a next-state action with a shared conjunct and a filter.
 
 use fleetcheck_tla_model::{PLANTED_FAULT, PlantedFault, REACH_COUNTS};
 use itertools::Itertools;
@@ -8,10 +8,15 @@ use crate::productions::{PRELUDE, VARIABLES};
 use crate::{Coverage, compare_specification, load_specification};
 
 const SEED_COUNT: u64 = 60;
-const FAULTS: [PlantedFault; 2] = [PlantedFault::UncoveredGuard, PlantedFault::DroppedConjunct];
+const FAULTS: [PlantedFault; 3] = [
+    PlantedFault::UncollectedElement,
+    PlantedFault::UncoveredGuard,
+    PlantedFault::DroppedConjunct,
+];
 
 /// They read the state, and some fail on some messages.
-const STATE_GUARDS: [&str; 5] = [
+const STATE_GUARDS: [&str; 6] = [
+    "Cardinality({other \\in messages : other.round <= count}) # 1",
     "phases[message.sender] # \"c\"",
     "2 \\div (message.round + 1 - count) >= 0",
     "phases[process] = \"a\" \\/ flag",
@@ -36,12 +41,12 @@ fn generate_specification(seed: u64) -> (String, String) {
         let random = &mut generator.random;
         let first_guard = random.bool().then_some(shared_guard);
         let guards = (0..random.usize(1..4)).map(|_| {
-            let guards = if random.u8(..3) == 0 {
-                STATE_GUARDS
+            let guards: &[&str] = if random.u8(..3) == 0 {
+                &STATE_GUARDS
             } else {
-                PLAIN_GUARDS
+                &PLAIN_GUARDS
             };
-            random.choice(guards).unwrap()
+            *random.choice(guards).unwrap()
         });
         let guards = (first_guard.into_iter().chain(guards))
             .map(|it| format!("({it})"))
@@ -56,10 +61,12 @@ fn generate_specification(seed: u64) -> (String, String) {
     module += &format!(
         "Send == \\E round \\in 0..2, sender \\in Process : messages' = messages \\cup {{[round |-> round, sender |-> sender]}}\n\
          Tick == ((Send /\\ UNCHANGED count) \\/ (count' = (count + 1) % 4 /\\ UNCHANGED messages)) /\\ {} /\\ {}\n\
-         Next == Tick \\/ \\E process \\in Process : Handler0(process) \\/ Handler1(process) \\/ Handler2(process)\n\
+         Toggle == Cardinality({{other \\in messages : other.round <= count}}) = 1 /\\ flag' = ~flag /\\ {}\n\
+         Next == Tick \\/ Toggle \\/ \\E process \\in Process : Handler0(process) \\/ Handler1(process) \\/ Handler2(process)\n\
          Spec == Init /\\ [][Next]_vars /\\ WF_vars(Tick)\n",
         format_unchanged(&["messages", "count"].map(find_variable)),
         generator.expand_template("($B \\/ count' # 3)", 2),
+        format_unchanged(&[find_variable("flag")]),
     );
     let config = "CONSTANTS Process = {p1, p2, p3} Nil = Nil Typed = T_1 SPECIFICATION Spec";
     let symmetry = if seed % 4 == 3 {
@@ -88,7 +95,10 @@ fn split_rules_and_hoisted_guards_agree_with_the_interpreter() {
         }
     }
     println!("Coverage: {reach_counts:?}");
-    assert!(reach_counts.iter().all(|&count| 4 * count > SEED_COUNT));
+    // Only the specifications with an open layout collect the filter.
+    let [collection_count, other_counts @ ..] = reach_counts;
+    assert!(8 * collection_count > SEED_COUNT);
+    assert!(other_counts.iter().all(|&count| 4 * count > SEED_COUNT));
 }
 
 #[test]

@@ -142,8 +142,8 @@ pub struct Tuning {
     /// Never size shards, batches or samples by measured speeds. A simulation needs this to be
     /// deterministic. See `journal/design/balancing.md`.
     pub ignore_speeds: bool,
-    /// Milliseconds between two saves of the shards: by default 5,000 on one machine, and 500 on a
-    /// cluster. With 0, every round saves what the earlier ones have committed.
+    /// Milliseconds between two saves of the shards: by default 5,000 on one machine, after the first
+    /// 10,000, and 500 on a cluster. With 0, every round saves what the earlier ones have committed.
     pub checkpoint_interval_ms: Option<u64>,
     /// The excess of entries on one member or shard from which shards split and move.
     pub rebalance_threshold: Option<u64>,

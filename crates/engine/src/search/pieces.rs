@@ -184,8 +184,12 @@ impl SaveSchedule {
             self.positions = [self.positions[1], committed];
         }
         self.unsaved_micros += busy_micros * u64::from(!tuning.ignore_speeds);
-        // Nearly every piece is longer than half of the intended time.
-        let default_micros = compute_piece_micros(member_count) / 2;
+        let default_micros = match (member_count, self.save_count) {
+            // The first save sorts all levels so far, which a short search need not do.
+            (1, 0) => LONE_PIECE_MICROS,
+            // Nearly every piece is longer than half of the intended time.
+            _ => compute_piece_micros(member_count) / 2,
+        };
         let interval_micros = (tuning.checkpoint_interval_ms)
             .map_or(default_micros, |millis| millis.saturating_mul(1000));
         self.is_due |= self.unsaved_micros >= interval_micros;

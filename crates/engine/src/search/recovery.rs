@@ -187,3 +187,122 @@ fn assign_owners(shards: &[Candidates], width: usize, balancer: &mut Balancer) -
     }
     ShardMap::new(assignments)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::search::placement::{Capacity, create_shards};
+    use crate::search::report::ChainInventory;
+
+    const CAPACITY: Capacity = Capacity {
+        thread_count: 1,
+        memory_limit: 1 << 30,
+    };
+
+    fn create_map(member_count: usize) -> (ShardMap, Ledger) {
+        let map = create_shards(
+            &vec![CAPACITY; member_count],
+            &vec![1; member_count],
+            u64::MAX,
+        );
+        let sharding = Sharding {
+            width: usize::MAX,
+            member_count,
+            boundaries: map.list_boundaries(),
+            ..Sharding::default()
+        };
+        (
+            map,
+            Ledger {
+                sharding,
+                ..Ledger::default()
+            },
+        )
+    }
+
+    /// `list_holders` returns the members that hold a shard, each with its level count.
+    fn recover_shards(
+        (map, ledger): (&ShardMap, &Ledger),
+        member_count: usize,
+        list_holders: impl Fn(&Assignment) -> Vec<(u32, u32)>,
+    ) -> ShardMap {
+        let mut members = Vec::from_iter((0..member_count as u32).map(|index| MemberInventory {
+            index,
+            capacity: CAPACITY,
+            location: Default::default(),
+            speed_factor: 1.0,
+            chains: Vec::new(),
+            ranked_shards: None,
+            fingerprint: 0,
+        }));
+        let ids = ledger.sharding.list_chains(&ledger.strategy);
+        for (shard, id) in map.shards.iter().zip(ids) {
+            for (member, level_count) in list_holders(shard) {
+                members[member as usize].chains.push(ChainInventory {
+                    id: id.clone(),
+                    position: Position::from_level_count(level_count),
+                    is_owner: member == shard.owner,
+                });
+            }
+        }
+        let balancer = &mut Balancer::new(vec![(CAPACITY, 1.0); member_count]);
+        recover_map(
+            [ledger.sharding.clone()].into(),
+            &members,
+            &mut ledger.clone(),
+            balancer,
+        )
+        .unwrap()
+    }
+
+    fn count_owned_shards(map: &ShardMap, member: u32) -> usize {
+        map.shards.iter().filter(|it| it.owner == member).count()
+    }
+
+    #[test]
+    fn any_number_of_losses_keeps_the_boundaries_and_the_healthy_shards() {
+        let ((mut map, ledger), mut random) = (create_map(600), fastrand::Rng::with_seed(1));
+        for _ in 0..100 {
+            let lost = random.u32(..600);
+            let list_holders =
+                |it: &Assignment| Vec::from_iter((it.owner != lost).then_some((it.owner, 1)));
+            let next = recover_shards((&map, &ledger), 600, list_holders);
+            assert_eq!(next.list_boundaries(), map.list_boundaries());
+            for (shard, previous) in next.shards.iter().zip(&map.shards) {
+                // The replacement has the largest deficit.
+                assert_eq!(shard.owner, previous.owner);
+                assert_eq!(shard.position.level_count, u32::from(shard.owner != lost));
+            }
+            map = next;
+        }
+    }
+
+    #[test]
+    fn the_survivors_share_the_shards_without_a_copy_evenly() {
+        let (mut map, ledger) = create_map(600);
+        for member_count in [599, 400, 24, 23, 1] {
+            map = recover_shards((&map, &ledger), member_count as usize, |it| {
+                Vec::from_iter((it.owner < member_count).then_some((it.owner, 1)))
+            });
+            let counts = (0..member_count).map(|member| count_owned_shards(&map, member));
+            assert!(counts.max() <= Some(map.shards.len().div_ceil(member_count as usize)));
+        }
+    }
+
+    #[test]
+    fn the_longest_chain_wins_and_then_the_owner_and_then_the_least_load() {
+        let (map, ledger) = create_map(4);
+        for (level_counts, expected) in [
+            ([5, 5, 5], [64, 64, 64]),
+            ([4, 5, 5], [0, 96, 96]),
+            ([0, 4, 5], [0, 64, 128]),
+        ] {
+            let next = recover_shards((&map, &ledger), 4, |shard| match shard.owner {
+                0 => (0..).zip(level_counts).collect(),
+                owner => vec![(owner, 5)],
+            });
+            assert_eq!([0, 1, 2].map(|it| count_owned_shards(&next, it)), expected);
+            assert_eq!(next.find_least_position().level_count, 5);
+        }
+    }
+}

@@ -91,8 +91,8 @@ The third fix to one mechanism starts with a review of its design note.
 | [Flat scale-out](design/flat-scale-out.md) | Ownership keys and agreed parts keep the traffic small |
 | [Balancing](design/balancing.md) | Shards sized by speed, splits of hot shards, and a duplicate filter |
 | [Failure detection](design/failure-detection.md) | Any fault ends the epoch |
-| [Recovery](design/recovery.md) | Sender logs, with re-expansion as the fallback |
-| [Recovery without rollback](design/recovery-without-rollback.md) | Pieces of a second, and copied chains of sorted runs; designed and modelled, not built |
+| [Recovery](design/recovery.md) | Sender logs, with re-expansion as the fallback; replaced by the next |
+| [Recovery without rollback](design/recovery-without-rollback.md) | Pieces of a second, positions that need no ledger, and ranks that outlast a move |
 | [Copies](design/copies.md) | Groups of eight hold each chain, a drain is a loss at a commit, and shards move to their holders |
 | [Sorted runs](design/sorted-runs.md) | Blocks sorted on dictionary ranks, and shards that merge them instead of spilling a table |
 | [Token workers](design/token-workers.md) | Workers without a log or a stored id, and a leader whose state is bounded under turnover |

@@ -1,5 +1,7 @@
 # Recovery: sender logs, replicas or re-expansion
 
+**[Recovery without rollback](recovery-without-rollback.md) has replaced all of this.**
+
 ## Problem
 
 Filtered re-expansion always works, but every survivor expands all its closed levels again, however

@@ -37,6 +37,8 @@ const MIN_IDLE_SHARE: f64 = 0.1;
 const SLOW_SPEED_SHARE: f64 = 0.65;
 const SLOW_PIECE_COUNT: u32 = 3;
 const URGENT_SPEED_SHARE: f64 = 0.25;
+/// The time of a shorter piece says little about speeds.
+const MIN_TIMED_MICROS: u64 = 100_000;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ShardSize {
@@ -84,6 +86,9 @@ impl MovePlanner {
     ) -> Vec<(u32, f64)> {
         self.slow_piece_counts.resize(thread_counts.len(), 0);
         let max_micros = efforts.iter().map(|it| it.1.micros).max().unwrap_or(0);
+        if max_micros < MIN_TIMED_MICROS {
+            return Vec::new();
+        }
         let max_count = efforts.iter().map(|it| it.1.entry_count).max().unwrap_or(0);
         // Fixed costs dominate the time of a member with few entries.
         let timed = (efforts.iter()).filter(|(_, it)| {
@@ -154,15 +159,20 @@ fn select_targets(search: &Search, loads: &Loads, order: &[usize]) -> BTreeMap<u
     for &member in search.moves.get_refusers() {
         deficits[member as usize] = deficits[member as usize].min(0.0);
     }
+    // A member keeps a shard, so that its speed is measured again.
+    let mut shard_counts = vec![0; deficits.len()];
+    (search.map.shards.iter()).for_each(|shard| shard_counts[shard.owner as usize] += 1);
     let mut try_move = |deficits: &mut [f64], shard: usize, target: u32, min_deficit: f64| {
         let (size, owner) = (loads.sizes[shard], search.map.shards[shard].owner as usize);
         let (excess, deficit) = (-deficits[owner], deficits[target as usize]);
         let is_useful = size > 0.0
+            && shard_counts[owner] > 1
             && 2.0 * excess > size
             && deficit > min_deficit * size
             && deficit + excess > 1.25 * size
             && !targets.contains_key(&(shard as u32));
         if is_useful {
+            shard_counts[owner] -= 1;
             deficits[owner] += size;
             deficits[target as usize] -= size;
             targets.insert(shard as u32, target);

@@ -78,4 +78,21 @@ Now the inventory gives a newcomer its targets by the sizes of the ranges, every
 
 A target counted as ready if it had the last save but one, which in a new epoch was the empty position. The members then waited for a whole chain, gave up, and excluded the newcomer. The inventory's position is now the floor.
 
-RESULTS
+## Measurements
+
+These are single runs on 8 workers with one core each, before the last changes to the planner. The machine's 32 cores had a load of 50 to 250, and equal work took one to three times as long from piece
+to piece. **So no ratio below shows whether a target holds.** Every run had the counts and the digest of the run without faults.
+
+| Model | Fault | Seconds | Without faults | Losses | Epochs that replayed |
+|---|---|---|---|---|---|
+| Log, 305 million states | A wipe every 10 s | 287 | 146 | 28 | 12 of 52, at most two levels |
+| | SIGTERM every 10 s | 240 | 146 | 24, no eviction | Only the first widening |
+| Neon, 3 terms and 4 entries | A wipe every 10 s | 216 | 209 | 21 | 3 of 40, at most one level |
+| Log, 97 million | Three workers at half time | 59 | 65 | 3 | At most one level |
+| | Power loss on all at 80% | 68 | 65 | | At most one level |
+| | A tenth of a core from 25% on | 59 | 65 | | |
+
+The copy threads took 5.2% of the workers' CPU time on the small log and 3.7% on Neon, besides their part of the network threads' 5% and 6%. The targets of 6% and 3% are thus probably missed.
+A worker writes hundreds of small files a second, and opens each for every part, so fewer shards or one file for all held runs would be the next step. The files of all workers took 3.3 and 24 bytes a state.
+
+A thief that finds a damaged chain in its idle time drops the chunks that it steals afterwards. It reported that only in the next round, so the ledger failed first. The simulation found that in one of 100 seeds.

@@ -69,8 +69,11 @@ about 300 bytes a block and 200 a section.
 | And dictionaries with a larger share, which can be cleared | 272 | | 2.6 |
 | And the faster scans, bounds of blocks and longer deltas, in 220 MiB | 197 | | 2.5 |
 | The same, with its files dropped from the page cache five times a second | 241 | 24, and 29 at the device | 2.4 |
+| The final code, in memory (1.5 GiB) | 142 | 1.5 | 1.5 |
+| The final code, in 150 MiB | 261 | 30 | 2.9 |
 
-The empty cells were counted twice by my script. The changes of the last row but one were not measured separately.
+The empty cells were counted twice by my script. Changes that share a row were not measured separately. The target of 70% of the rate in memory holds in
+a tenth of what the previous format needed. In a tenth of today's need the rate is 54%: a merge then has about 6 MB, so blocks and windows are short.
 
 | Neon, before the last two changes below | CPU seconds | Read and written | Peak disk |
 |---|---|---|---|

@@ -83,8 +83,9 @@ a tenth of what the previous format needed. In a tenth of today's need the rate 
 | Log on 4 workers of one thread, with two copies | CPU seconds | Peak disk |
 |---|---|---|
 | In memory (490 MiB each) | 213 | 4.2 |
-| In 64 MiB each | Out of memory at 45% and at 61% | |
-| The same with bounded windows | 489 | 6.3 |
+| In 120 MiB each | 291 | 5.3 |
+| In 64 MiB each, before windows were bounded | Out of memory at 45% and at 61% | |
+| In 64 MiB each | 489 | 6.3 |
 
 A worker has about 30 MiB that nothing charges. In 64 MiB it stays so near its limit that it returns free memory all the time, which is a fifth of that CPU time.
 
@@ -105,6 +106,8 @@ A worker has about 30 MiB that nothing charges. In 64 MiB it stays so near its l
   times its share. Now a window is cut until it fits.
 - **A scan reads no payloads.** Neon's origins are most of its levels, so the states of a block have a checksum of their own. Its hot shards had over 16 deltas,
   and so a second pass, which shorter blocks now avoid. I have not measured Neon again.
+- **Merges hid memory from the liveness check.** Their threads kept free pages, which the last measurement counted as uncharged, so in 64 MiB half of
+  the runs refused a graph of 25 MB. Those threads now end first, and a refusal measures the process again.
 
 Sets cannot be merged as rows. A cold shard of sets loads a summary of its union when it closes a level. A deep search keeps its Bloom filters, since
 it cannot scan for each level.

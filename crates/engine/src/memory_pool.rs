@@ -340,6 +340,22 @@ impl MemoryLease {
         self.available_bytes.load(Relaxed)
     }
 
+    /// Returns whether `byte_count` bytes are available, at the latest after `RELEASE_TIMEOUT`. The last measurement may
+    /// include the buffers of threads that have ended since, or are ending.
+    pub(crate) fn wait_for_available_bytes(&self, byte_count: u64) -> bool {
+        let start = Instant::now();
+        while byte_count > self.get_available_bytes()
+            && byte_count <= self.limit
+            && start.elapsed() < RELEASE_TIMEOUT
+            && let Some(pool) = &self.pool
+        {
+            std::thread::sleep(MEASUREMENT_INTERVALS.0);
+            pool.release_memory();
+            pool.check_limits(0);
+        }
+        byte_count <= self.get_available_bytes()
+    }
+
     /// Returns the reason for which the pool has stopped the run, if it has.
     pub fn describe_exhaustion(&self) -> Option<String> {
         let (_, limit) = self.exhaustion.get()?;

@@ -86,6 +86,10 @@ fn load_graph<S: StateSpace>(round: &mut Round<S>) -> RoundResult<LivenessGraph<
     let host = EngineHost::new(destinations, &storage, &[]);
     let entry_count = shards.measure_shards().0.into_iter().sum::<u64>() as usize;
     let thread_count = round.threads.pool.get_thread_count();
+    // Threads that have merged levels keep much free memory, which the graph needs.
+    if (shards.owned.iter()).any(|shard| !shard.states.lock().is_warm()) {
+        round.threads.pool.stop_threads();
+    }
     let member = Member::new(space.create_nodes()?, thread_count, entry_count, &host)?;
     round.visit_shards(|state, shard| {
         shard.states.lock().spill_if_over_budget(&mut state.context)
@@ -229,7 +233,9 @@ impl<S: StateSpace> Host<<S::Nodes as NodeSpace>::Set> for EngineHost<'_, S> {
 
     fn reserve_memory(&self, byte_count: usize) -> Result<(), Error> {
         let total = self.charge_memory(byte_count);
-        if byte_count == 0 || total as u64 <= self.destinations.budget.get_available_bytes() {
+        if byte_count == 0
+            || (self.destinations.budget.lease).wait_for_available_bytes(total as u64)
+        {
             return Ok(());
         }
         Err(Error::Exhausted(format!(

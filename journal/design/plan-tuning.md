@@ -57,7 +57,7 @@ for 4 times the age, and the share halves: a good plan loses under a fifth of a 
 
 ## The move of a learned model to sets
 On Notebook with three documents, probes gave 5,000 to 130,000 states/s and submodels 0.4 to 2.8 million. The search on sets does 1.5 million, and the flat one 0.45.
-So a learned model moves if the geometric mean of the two rates reaches the required one. The search itself then measures the plan, and tunes it or returns.
+So a learned model moves if the geometric mean of the two rates reaches the required one, or if submodels alone reach 1.5 million and four times that rate. The search itself then measures the plan, and tunes it or returns.
 
 ## Left
 

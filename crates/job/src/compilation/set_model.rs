@@ -17,6 +17,8 @@ const MIN_UNSAMPLED_STATE_COUNT: u128 = 100_000;
 const MIN_UNSAMPLED_BUDGET_MILLIS: u64 = 650;
 /// The prediction of unsampled values cannot be interrupted.
 const MIN_UNSAMPLED_FREE_BYTES: u64 = 32 << 20;
+/// The preparation of a symmetric model can allocate most of this before it notices a cancellation.
+const MIN_SYMMETRIC_FREE_BYTES: u64 = 128 << 20;
 /// If sets overflow with at least this many states, the next search moves to them at once. Otherwise
 /// it first finds this multiple of their states.
 const LARGE_STATE_COUNT: u128 = 1 << 20;
@@ -50,6 +52,7 @@ impl Job {
                 _ => Duration::from_millis(MIN_UNSAMPLED_BUDGET_MILLIS),
             },
             min_free_bytes: match self.compiled.set_layout {
+                _ if self.compiled.symmetry.is_some() => MIN_SYMMETRIC_FREE_BYTES,
                 SetLayout::Sampled => 0,
                 _ => MIN_UNSAMPLED_FREE_BYTES,
             },

@@ -361,7 +361,7 @@ mod tests {
 
     #[test]
     fn a_large_shard_splits_only_for_other_threads_and_while_the_search_grows() {
-        let (growing, shrinking) = (&[10, 20, 40][..], &[1, 10, 40, 90, 120, 90, 40][..]);
+        let (growing, shrinking) = (&[10, 20, 40][..], &[1, 10, 40, 90, 120, 90, 40, 10][..]);
         for (thread_count, level_counts, is_split) in [
             (4, growing, true),
             (1, growing, false),

@@ -37,8 +37,8 @@ const MIN_IDLE_SHARE: f64 = 0.1;
 const SLOW_SPEED_SHARE: f64 = 0.65;
 const SLOW_PIECE_COUNT: u32 = 3;
 const URGENT_SPEED_SHARE: f64 = 0.25;
-/// The time of a shorter piece says little about speeds.
-const MIN_TIMED_MICROS: u64 = 100_000;
+/// Unless most members have expanded for this long, one stall looks like a slow member.
+const MIN_TIMED_MICROS: u64 = 50_000;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ShardSize {
@@ -86,7 +86,11 @@ impl MovePlanner {
     ) -> Vec<(u32, f64)> {
         self.slow_piece_counts.resize(thread_counts.len(), 0);
         let max_micros = efforts.iter().map(|it| it.1.micros).max().unwrap_or(0);
-        if max_micros < MIN_TIMED_MICROS {
+        let long_count = efforts
+            .iter()
+            .filter(|it| it.1.micros >= MIN_TIMED_MICROS)
+            .count();
+        if 2 * long_count <= efforts.len() {
             return Vec::new();
         }
         let max_count = efforts.iter().map(|it| it.1.entry_count).max().unwrap_or(0);

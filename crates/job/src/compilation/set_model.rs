@@ -52,7 +52,7 @@ impl Job {
                 _ => Duration::from_millis(MIN_UNSAMPLED_BUDGET_MILLIS),
             },
             min_free_bytes: match self.compiled.set_layout {
-                _ if self.compiled.symmetry.is_some() => MIN_SYMMETRIC_FREE_BYTES,
+                _ if self.compiled.encoding.is_symmetric() => MIN_SYMMETRIC_FREE_BYTES,
                 SetLayout::Sampled => 0,
                 _ => MIN_UNSAMPLED_FREE_BYTES,
             },

@@ -236,6 +236,21 @@ fn a_join_and_a_move_within_a_ranked_level_fetch_the_known_ranks() {
     assert!(moved_count > 0);
 }
 
+#[test]
+fn a_sole_survivor_moves_shards_to_a_replacement_within_a_level() {
+    let problem = cut_levels(create_viewed_problem(30));
+    let expected = search_alone(&problem);
+    for round_count in 20..32 {
+        let mut cluster = run_rounds(&problem, 2, round_count);
+        cluster.is_copying = true;
+        cluster.remove_member(1);
+        cluster.run_until(|cluster| cluster.phases.len() > 1 && cluster.get_phase() == "exploring");
+        cluster.add_member(|_| {});
+        let states = cluster.expect_result(&expected).member_states;
+        assert!(4 * states[1] > states[0], "{states:?}");
+    }
+}
+
 /// The holders then restore deltas, which must have the aborted insertions and the lowered origins.
 #[test]
 fn a_loss_in_any_piece_of_copied_chains_keeps_the_result() {

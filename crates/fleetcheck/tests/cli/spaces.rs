@@ -57,22 +57,27 @@ fn a_search_on_sets_shows_its_progress_and_what_holds_when_it_is_stopped() {
     let sandbox = Sandbox::new(OUTBOX);
     let options = "--const UPDATE_COUNT=5 --const CRASH_LIMIT=3 --space sets --threads 1";
     let mut command = sandbox.create_command(&format!("check model.m {options}"));
+    command.env("FLEETCHECK_LOG", "fleetcheck_engine::search=debug");
     command.stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().unwrap();
-    // A line has a rate and a forecast only once the count has risen twice.
-    let lines = BufReader::new(child.stderr.as_mut().unwrap()).lines();
-    let progress = (lines
+    let mut plan_count = 0;
+    let mut lines = (BufReader::new(child.stderr.take().unwrap()).lines())
         .map(Result::unwrap)
-        .find(|line| line.contains(" states/s")))
-    .unwrap();
+        .inspect(|line| plan_count += usize::from(line.contains("restarting with")));
+    // A line has a rate and a forecast only once the count has risen twice.
+    let progress = lines.find(|line| line.contains(" states/s")).unwrap();
     kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    lines.for_each(drop);
     let output = Output::from(child.wait_with_output().unwrap());
     assert_contains(&progress, "distinct (on sets)");
     assert_contains(&progress, "no forecast, since");
-    assert_contains(
-        &output.stdout,
-        "twice\": no violation in the states found so far",
-    );
+    // The result claims nothing about the states of an abandoned plan, which may have found more.
+    if plan_count == 1 || !output.stdout.contains("twice\": the run did not finish") {
+        assert_contains(
+            &output.stdout,
+            "twice\": no violation in the states found so far",
+        );
+    }
 }
 
 /// No overflow search reaches the one state that sets `phase`, which then needs a wider layout.

@@ -48,10 +48,11 @@ pub struct LogFiles {
 struct Line<'a> {
     number: u64,
     text: Cow<'a, [u8]>,
-    time: f64,
-    behaviour: &'a str,
-    /// The index of the file, and the value of the clock's key.
-    clock: (usize, &'a str),
+    file: usize,
+    time: i128,
+    behaviour: Cow<'a, str>,
+    /// The value of the clock's key. Without one, each file has a clock.
+    clock: Option<Cow<'a, str>>,
 }
 
 #[derive(Default)]
@@ -92,7 +93,7 @@ impl LogFiles {
         &self,
         layout: &LogLayout,
         outline: &Outline,
-    ) -> Result<IndexMap<&str, Behaviour<'_>>> {
+    ) -> Result<IndexMap<Cow<'_, str>, Behaviour<'_>>> {
         let bindings: Vec<_> = layout
             .bindings
             .iter()
@@ -113,7 +114,7 @@ impl LogFiles {
         for line in lines.collect::<Vec<_>>() {
             let line = line?;
             behaviours
-                .entry(line.behaviour)
+                .entry(line.behaviour.clone())
                 .or_default()
                 .lines
                 .push(line);
@@ -154,30 +155,44 @@ fn parse_line<'a>(
         };
         key.as_ref().filter(|_| is_event).map(get_value).transpose()
     };
-    let parse_time = |text: &str| {
-        let text = text.trim_matches('"');
-        let parse_date = || {
-            Some(
-                text.parse::<jiff::Timestamp>()
-                    .ok()?
-                    .as_duration()
-                    .as_secs_f64(),
-            )
-        };
-        let time = text
-            .parse()
-            .ok()
-            .filter(|it: &f64| it.is_finite())
-            .or_else(parse_date);
-        time.with_context(|| format!("its time {text} is neither a number nor an RFC 3339 text"))
-    };
     Ok(Line {
         number,
         text: text.into(),
-        time: get_field(&layout.time_key)?.map_or(Ok(0.0), parse_time)?,
-        behaviour: get_field(&layout.split_by)?.unwrap_or_default(),
-        clock: get_field(&layout.clock_key)?.map_or((file, ""), |it| (0, it)),
+        file,
+        time: get_field(&layout.time_key)?.map_or(Ok(0), parse_time)?,
+        behaviour: normalize_json(get_field(&layout.split_by)?.unwrap_or_default())?,
+        clock: get_field(&layout.clock_key)?
+            .map(normalize_json)
+            .transpose()?,
     })
+}
+
+/// Returns one text for a value, however a serializer has escaped, spaced or ordered it.
+fn normalize_json(text: &str) -> Result<Cow<'_, str>> {
+    if !text.contains(['\\', '[', '{']) {
+        return Ok(text.into());
+    }
+    let mut value: Value = serde_json::from_str(text)?;
+    value.sort_all_objects();
+    Ok(value.to_string().into())
+}
+
+/// Returns billionths of the unit. An `f64` has too few digits for the nanoseconds since 1970.
+fn parse_time(text: &str) -> Result<i128> {
+    let text = text.trim_matches('"');
+    let parse_float = |text: &str| {
+        let number = text.parse().ok().filter(|it: &f64| it.is_finite())?;
+        Some((number * 1e9).round() as i128)
+    };
+    let (whole, fraction) = text.split_at(text.find('.').unwrap_or(text.len()));
+    let time = match whole.parse::<u64>() {
+        Ok(whole) if !fraction.contains(['e', 'E']) => {
+            parse_float(&format!("0{fraction}")).map(|it| i128::from(whole) * 1_000_000_000 + it)
+        }
+        _ => parse_float(text)
+            .or_else(|| Some(text.parse::<jiff::Timestamp>().ok()?.as_nanosecond())),
+    };
+    time.with_context(|| format!("its time {text} is neither a number nor an RFC 3339 text"))
 }
 
 impl<'a> Binding<'a> {
@@ -319,6 +334,13 @@ impl Behaviour<'_> {
                 }
             }
         }
+        // A logged text that spells a value which an identifier has taken names something else.
+        let mut renamings = self.renamings.clone();
+        for value in self.renamings.values() {
+            renamings
+                .entry(value.clone())
+                .or_insert_with(|| format!("{value} (as logged)"));
+        }
         let is_bound = |name: &str| bindings.iter().any(|it| it.parameters.contains(&name));
         self.lines
             .par_iter_mut()
@@ -334,32 +356,35 @@ impl Behaviour<'_> {
                     .flatten();
                 parameters
                     .filter(|(name, _)| !is_bound(name))
-                    .for_each(|(_, it)| rename_value(it, &self.renamings));
+                    .for_each(|(_, it)| rename_value(it, &renamings));
                 object
                     .get_mut("state")
                     .into_iter()
-                    .for_each(|it| rename_value(it, &self.renamings));
+                    .for_each(|it| rename_value(it, &renamings));
                 line.text = format!("{object}\n").into_bytes().into();
             });
         Ok(())
     }
 
     pub fn list_streams(&self) -> Streams<'_> {
-        let mut streams = IndexMap::<_, Vec<_>>::new();
-        for Line {
-            number,
-            text,
-            time,
-            clock,
-            ..
-        } in &self.lines
-        {
-            streams.entry(clock).or_default().push(TimedLine {
-                number: *number,
-                time: *time,
-                text,
+        let mut streams = IndexMap::<_, IndexMap<usize, Vec<_>>>::new();
+        for line in &self.lines {
+            let files = streams
+                .entry(line.clock.as_ref().ok_or(line.file))
+                .or_default();
+            files.entry(line.file).or_default().push(TimedLine {
+                number: line.number,
+                time: line.time,
+                text: &line.text,
             });
         }
-        streams.into_values().collect()
+        // The rotated files of one clock may be named in any order.
+        let join_files = |files: IndexMap<usize, Vec<_>>| {
+            files
+                .into_values()
+                .sorted_by_key(|it: &Vec<TimedLine>| it[0].time)
+                .concat()
+        };
+        streams.into_values().map(join_files).collect()
     }
 }

@@ -5,6 +5,7 @@ use fleetcheck_frontend::{
     Outline, TestContext, TestMutant, TestOutcome, TestPlan, TestStep, generate_tests,
 };
 use fleetcheck_model::CancellationToken;
+use itertools::Itertools;
 use rayon::prelude::*;
 
 use crate::compilation::language::LoadedModel;
@@ -30,20 +31,20 @@ fn is_upper_bound(guard: &str, outline: &Outline) -> bool {
             word.parse::<u64>().is_ok() || outline.constants.iter().any(|(name, _)| name == word)
         })
     };
-    let guard = guard
-        .replace(r"\leq", "<")
-        .replace(r"\geq", ">")
-        .replace("<<", "")
-        .replace(">>", "");
-    let is_comparison =
-        !guard.contains(['&', '|']) && !guard.contains(r"/\") && !guard.contains(r"\/");
-    is_comparison
-        && (guard
-            .rsplit_once('<')
-            .is_some_and(|(_, limit)| is_constant(limit))
-            || guard
-                .split_once('>')
-                .is_some_and(|(limit, _)| is_constant(limit)))
+    // A term has no comparison, no Boolean operator, and no keyword, which another word would follow.
+    let is_term = |text: &str| {
+        let is_word = |it: char| it.is_alphanumeric() || it == '_';
+        let mut gaps = text.split_whitespace().tuple_windows();
+        text.chars()
+            .all(|it| is_word(it) || it.is_whitespace() || "[]().,+-*".contains(it))
+            && !text.ends_with('-')
+            && !gaps.any(|(left, right)| left.ends_with(is_word) && right.starts_with(is_word))
+    };
+    let sides = ["<=", "=<", r"\leq", "<"].map(|it| guard.split_once(it));
+    let swapped_sides =
+        [">=", r"\geq", ">"].map(|it| guard.split_once(it).map(|(limit, term)| (term, limit)));
+    (sides.into_iter().chain(swapped_sides).flatten())
+        .any(|(term, limit)| is_term(term) && is_term(limit) && is_constant(limit))
 }
 
 impl TestedModel {

@@ -207,3 +207,20 @@ fn the_traces_are_written_as_itf_files() {
     assert_eq!(trace["states"][0]["epoch"]["#bigint"], "0");
     assert!(first.iter().any(|it| it.contains(r#""refused":true"#)));
 }
+
+#[test]
+fn a_guard_behind_a_constant_switch_is_no_bound() {
+    let door = DOOR.replace(
+        "!is_open & !is_locked",
+        "!is_open & (HAS_LOCK -> !is_locked)",
+    );
+    let sandbox = Sandbox::new(&format!("const HAS_LOCK: true; {door}"));
+    let report = run_adapter(&sandbox, "model.m", DOOR_ADAPTER, 0);
+    assert_eq!(report["bounds"], serde_json::json!(["turn_count < 3"]));
+    run_adapter(
+        &sandbox,
+        "model.m",
+        &DOOR_ADAPTER.replace("$open || $locked", "$open"),
+        1,
+    );
+}

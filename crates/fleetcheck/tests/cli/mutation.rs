@@ -286,3 +286,66 @@ fn the_only_use_of_an_overridden_constant_is_mutated() {
         "killed"
     );
 }
+
+fn list_originals(sandbox: &Sandbox) -> Vec<String> {
+    let command = format!("mutate Main.tla {DEADLINE} --json");
+    let report = sandbox.run_command(&command, 1).parse_json();
+    let mutants = report["mutants"].as_array().unwrap().iter();
+    mutants
+        .map(|it| it["original"].as_str().unwrap().to_owned())
+        .collect()
+}
+
+const IDIOMS: &str = r#"VARIABLES ready, done
+Init == ready = {} /\ done = {}
+Set(variable, value) == variable' = value
+Guarded(A) == ready # {} /\ A
+Commit(u) == done' = done \cup {u} /\ UNCHANGED ready
+Next == \/ \E u \in {1, 2} : ready' = (ready \ {2}) \cup {u} /\ UNCHANGED done
+        \/ \E u \in {v \in {1, 2} : v \in ready} : Commit(u)
+        \/ \E u \in ready : Commit(u)
+        \/ Set(done, {}) /\ UNCHANGED ready
+        \/ Guarded(done = {1} /\ done' = {2} /\ UNCHANGED ready)
+        \/ UNCHANGED done /\ CASE done = {2} -> ready' = {} [] OTHER -> ready' = ready"#;
+
+#[test]
+fn guards_in_sets_arguments_and_cases_have_mutants() {
+    let originals = list_originals(&create_sandbox(IDIOMS, "INIT Init NEXT Next"));
+    for expected in [
+        "{2}",
+        r"v \in ready",
+        "Set(done, {})",
+        "done = {1}",
+        "done = {2}",
+    ] {
+        assert!(
+            originals.iter().any(|it| it == expected),
+            "{expected}: {originals:?}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the set has no mutant")]
+fn known_issue_a_variable_that_selects_a_step_has_a_mutant() {
+    let originals = list_originals(&create_sandbox(IDIOMS, "INIT Init NEXT Next"));
+    assert!(
+        originals.iter().any(|it| it == "ready"),
+        "the set has no mutant"
+    );
+}
+
+#[test]
+fn an_algorithm_may_read_pc_and_declare_stack() {
+    let algorithm = r#"EXTENDS Naturals
+(* --algorithm Main { variables stack = 0;
+process (w \in {1, 2}) { a: await pc[3 - self] # "b"; stack := self; b: skip; } } *)"#;
+    let originals = list_originals(&create_sandbox(algorithm, "SPECIFICATION Spec"));
+    for expected in [r#"pc[3 - self] # "b""#, "stack' = self"] {
+        assert!(
+            originals.iter().any(|it| it == expected),
+            "{expected}: {originals:?}"
+        );
+    }
+    assert!(!originals.iter().any(|it| it == r#"pc[self] = "a""#));
+}

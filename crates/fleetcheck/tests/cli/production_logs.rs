@@ -216,3 +216,56 @@ Next == \E rows \in SUBSET outbox : Relay(rows)";
     );
     assert_eq!(validate(&sandbox, "log", 1)["line"], 2);
 }
+
+#[test]
+fn two_spellings_of_a_key_are_one_behaviour() {
+    let sandbox = create_queue();
+    for spellings in [
+        [r#""é""#, r#""\u00e9""#],
+        [r#"{"a":1,"b":2}"#, r#"{"b": 2, "a": 1}"#],
+    ] {
+        let lines = spellings.map(|it| {
+            format!(r#"{{"rule": "Commit", "parameters": {{"u": "u1"}}, "space": {it}}}"#)
+        });
+        sandbox.write_file("log", lines.join("\n"));
+        assert_eq!(validate(&sandbox, "log --split-by space", 1)["line"], 2);
+    }
+}
+
+#[test]
+fn times_keep_their_nanoseconds_and_order_rotated_files() {
+    let sandbox = create_queue();
+    let start = 1_800_000_000_000_000_000_u64;
+    for (commit_time, expected_exit_code) in [(start, 0), (start + 2, 1)] {
+        for (rule, time) in [("Commit", commit_time), ("Send", start + 1)] {
+            write_log(
+                &sandbox,
+                rule,
+                &[create_line(rule, "u1", json!({"t": time, "host": "a"}))],
+            );
+        }
+        validate(&sandbox, "Send Commit --time-key t", expected_exit_code);
+        validate(
+            &sandbox,
+            "Send Commit --time-key t --clock-key host",
+            expected_exit_code,
+        );
+    }
+}
+
+#[test]
+fn a_bound_identifier_is_not_merged_with_one_that_spells_its_value() {
+    let sandbox = create_queue();
+    for (row, expected_exit_code) in [("u2", 0), ("u1", 1)] {
+        write_log(
+            &sandbox,
+            "log",
+            &[create_line(
+                "Commit",
+                "u2",
+                json!({"state": {"outbox": [row]}}),
+            )],
+        );
+        validate(&sandbox, "log --bind u=Updates", expected_exit_code);
+    }
+}

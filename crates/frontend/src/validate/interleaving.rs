@@ -15,7 +15,8 @@ use crate::Interpreter;
 pub struct TimedLine<'a> {
     /// What a report calls the line.
     pub number: u64,
-    pub time: f64,
+    /// In billionths of the unit of the log's times.
+    pub time: i128,
     pub text: &'a [u8],
 }
 
@@ -80,8 +81,10 @@ fn search_orders<I: Interpreter>(
         let get_time = |index: usize| Some(streams[index].get(cut[index] as usize)?.0.time);
         let mut heads =
             Vec::from_iter((0..streams.len()).filter_map(|it| Some((get_time(it)?, it))));
-        heads.sort_by(|left, right| right.0.total_cmp(&left.0).then(right.1.cmp(&left.1)));
-        let latest_time = heads.last().map_or(0.0, |(time, _)| time + max_skew);
+        heads.sort_by(|left, right| right.cmp(left));
+        let latest_time = heads.last().map_or(0, |(time, _)| {
+            time.saturating_add((max_skew * 1e9).round() as i128)
+        });
         Vec::from_iter(
             heads
                 .into_iter()

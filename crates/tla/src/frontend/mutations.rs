@@ -14,9 +14,6 @@ use crate::{
     SymbolTable, is_builtin_source,
 };
 
-/// The variables that the translation of a PlusCal algorithm adds.
-const CONTROL_VARIABLES: [&str; 2] = ["pc", "stack"];
-
 /// What a subexpression is to the formula around it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Role {
@@ -59,7 +56,7 @@ impl CheckedSpecification {
             mutations: Vec::new(),
         };
         if let Some(next) = next {
-            mutator.visit_steps(next, None, &self.actions);
+            mutator.visit_steps(next, None, &self.actions, &[]);
         }
         mutator.rule = None;
         mutator.mutate_fairness(&property_spans);
@@ -145,12 +142,19 @@ impl<'a> Mutator<'a> {
         })
     }
 
-    /// Whether `formula` begins with `pc` or `stack` in a PlusCal module, whose author has not written it.
+    /// Whether the translation of a PlusCal algorithm has added `formula`: the test of `pc` with which
+    /// an action begins, or an assignment to `pc` or to the `stack` of procedures.
     fn is_control_flow(&self, formula: &Expr) -> bool {
         let source = &self.specification.sources[formula.span.file as usize].text;
-        let first_word = self.get_text(formula).split(['[', '\'']).next();
-        first_word.is_some_and(|it| CONTROL_VARIABLES.contains(&it))
-            && source.contains("BEGIN TRANSLATION")
+        let begins_action = |definition: &Definition| matches!(&definition.body.kind, ExprKind::Builtin(Builtin::And, operands) if operands[0].span == formula.span);
+        let is_generated = match find_assigned_variable(formula).map(|it| self.get_text(it)) {
+            Some(name) => name == "pc" || name == "stack" && source.contains("procedure"),
+            None => {
+                self.get_text(formula).split(['[', ' ']).next() == Some("pc")
+                    && self.specification.definitions.iter().any(begins_action)
+            }
+        };
+        is_generated && source.contains("BEGIN TRANSLATION")
     }
 
     fn declare_locals(&mut self, expression: &'a Expr) {
@@ -160,22 +164,46 @@ impl<'a> Mutator<'a> {
         }
     }
 
-    /// Visits the formula of each rule.
-    fn visit_steps(&mut self, formula: &'a Expr, action: ActionId, actions: &[ActionId]) {
+    /// Visits the formula of each rule, with `inputs`: the sets and the arguments on the way to it.
+    fn visit_steps(
+        &mut self,
+        formula: &'a Expr,
+        action: ActionId,
+        actions: &[ActionId],
+        inputs: &[&'a Expr],
+    ) {
         self.declare_locals(formula);
         match split_formula(self.specification, formula, action) {
             Some((parts, inner)) => {
+                let mut inputs = inputs.to_vec();
+                match &formula.kind {
+                    ExprKind::Binder(_, bounds, _) => {
+                        inputs.extend(bounds.iter().map(|it| &it.set))
+                    }
+                    ExprKind::Call(_, arguments) => inputs.extend(arguments),
+                    _ => {}
+                }
                 for part in parts {
-                    grow_stack(|| self.visit_steps(part, inner, actions));
+                    grow_stack(|| self.visit_steps(part, inner, actions, &inputs));
                 }
             }
             None => {
                 self.rule = actions.iter().position(|it| *it == action);
                 self.declaration =
                     action.map_or("Next", |id| &self.specification.definitions[id].name);
+                inputs.iter().for_each(|it| self.visit_input(it));
                 self.visit_expression(formula, Role::Action);
             }
         }
+    }
+
+    fn visit_input(&mut self, input: &'a Expr) {
+        let role = if self.is_action(input) {
+            Role::Action
+        } else {
+            Role::Value
+        };
+        self.visit_expression(input, role);
     }
 
     /// Visits the body of the definition that `call` names, unless it is shared or a library's.
@@ -229,7 +257,15 @@ impl<'a> Mutator<'a> {
             if !self.is_control_flow(action) {
                 let replacement = format!("{0}' = {0}", self.get_text(variable));
                 self.add_mutation(MutationKind::Effect, action.span, replacement);
-                action.visit_children(|child| self.visit_expression(child, Role::Value));
+                action.visit_children(|child| match &child.kind {
+                    // In `x' = x \ S`, to drop `S` is to drop the assignment.
+                    ExprKind::Builtin(Builtin::Difference, operands)
+                        if self.get_text(&operands[0]) == self.get_text(variable) =>
+                    {
+                        self.visit_expression(&operands[1], Role::Value)
+                    }
+                    _ => self.visit_expression(child, Role::Value),
+                });
             }
             return;
         }
@@ -253,6 +289,7 @@ impl<'a> Mutator<'a> {
                     .for_each(|it| self.visit_expression(it, Role::Action));
             }
             ExprKind::Case(arms, other) => {
+                arms.iter().for_each(|(it, _)| self.mutate_condition(it));
                 let values = arms.iter().map(|(_, value)| value).chain(other.as_deref());
                 values.for_each(|it| self.visit_expression(it, Role::Action));
             }
@@ -262,7 +299,10 @@ impl<'a> Mutator<'a> {
                     .for_each(|it| self.visit_expression(&it.set, Role::Value));
                 self.visit_expression(body, Role::Action);
             }
-            ExprKind::Call(..) | ExprKind::Local(..) => self.visit_callee(action, Role::Action),
+            ExprKind::Call(_, arguments) | ExprKind::Local(_, arguments) => {
+                arguments.iter().for_each(|it| self.visit_input(it));
+                self.visit_callee(action, Role::Action);
+            }
             ExprKind::Builtin(Builtin::Unchanged, _) => {}
             _ => self.drop_guard(action),
         }
@@ -272,21 +312,29 @@ impl<'a> Mutator<'a> {
     fn drop_call(&mut self, call: &'a Expr) {
         let (mut pending, mut kept_texts, mut has_effect) = (vec![call], Vec::new(), false);
         let is_call = matches!(call.kind, ExprKind::Call(..));
+        // The text of the argument of each parameter, as in `Set(variable, value)`.
+        let mut argument_texts = HashMap::new();
         while let Some(formula) = pending.pop().filter(|_| is_call) {
+            let resolve_text = |it: &Expr| match it.kind {
+                ExprKind::Local(id, _) if let Some(&text) = argument_texts.get(&id) => text,
+                _ => self.get_text(it),
+            };
             match (&formula.kind, find_assigned_variable(formula)) {
                 (_, Some(variable)) => {
                     has_effect = true;
-                    kept_texts.push(self.get_text(variable));
+                    kept_texts.push(resolve_text(variable));
                 }
                 (ExprKind::Builtin(Builtin::Unchanged, operands), _) => {
-                    kept_texts.push(self.get_text(&operands[0]))
+                    kept_texts.push(resolve_text(&operands[0]))
                 }
-                (ExprKind::Call(id, _), _)
+                (ExprKind::Call(id, arguments), _)
                     if let callee = &self.specification.definitions[*id]
-                        && callee.level == Level::Action
+                        && self.is_action(formula)
                         && !callee.is_recursive =>
                 {
-                    pending.push(&callee.body);
+                    let texts = arguments.iter().map(resolve_text).collect_vec();
+                    argument_texts.extend(callee.parameters.iter().copied().zip(texts));
+                    pending.extend(arguments.iter().chain([&callee.body]));
                 }
                 _ => formula.visit_children(|child| pending.push(child)),
             }
@@ -334,9 +382,8 @@ impl<'a> Mutator<'a> {
         match &value.kind {
             ExprKind::Builtin(Builtin::If, operands) => self.mutate_condition(&operands[0]),
             ExprKind::Binder(Binder::Filter, _, predicate) => self.drop_guard(predicate),
-            ExprKind::Builtin(Builtin::Difference, operands)
-                if !matches!(operands[0].kind, ExprKind::Variable(_)) =>
-            {
+            ExprKind::Case(arms, _) => arms.iter().for_each(|(it, _)| self.mutate_condition(it)),
+            ExprKind::Builtin(Builtin::Difference, operands) => {
                 self.add_mutation(MutationKind::Guard, operands[1].span, "{}");
             }
             ExprKind::Except(_, updates) if updates.len() > 1 => {

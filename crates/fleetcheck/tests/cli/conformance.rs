@@ -214,7 +214,7 @@ fn a_guard_behind_a_constant_switch_is_no_bound() {
         "!is_open & !is_locked",
         "!is_open & (HAS_LOCK -> !is_locked)",
     );
-    let sandbox = Sandbox::new(&format!("const HAS_LOCK: true; {door}"));
+    let sandbox = Sandbox::new(format!("const HAS_LOCK: true; {door}"));
     let report = run_adapter(&sandbox, "model.m", DOOR_ADAPTER, 0);
     assert_eq!(report["bounds"], serde_json::json!(["turn_count < 3"]));
     run_adapter(

@@ -37,14 +37,20 @@ fn is_upper_bound(guard: &str, outline: &Outline) -> bool {
         let mut gaps = text.split_whitespace().tuple_windows();
         text.chars()
             .all(|it| is_word(it) || it.is_whitespace() || "[]().,+-*".contains(it))
-            && !text.ends_with('-')
             && !gaps.any(|(left, right)| left.ends_with(is_word) && right.starts_with(is_word))
     };
     let sides = ["<=", "=<", r"\leq", "<"].map(|it| guard.split_once(it));
     let swapped_sides =
         [">=", r"\geq", ">"].map(|it| guard.split_once(it).map(|(limit, term)| (term, limit)));
     (sides.into_iter().chain(swapped_sides).flatten())
-        .any(|(term, limit)| is_term(term) && is_term(limit) && is_constant(limit))
+        // A difference, as in `epoch - token <= 0`, compares two values.
+        .any(|(term, limit)| {
+            !term.contains('-')
+                && is_term(term)
+                && !limit.ends_with('-')
+                && is_term(limit)
+                && is_constant(limit)
+        })
 }
 
 impl TestedModel {

@@ -9,6 +9,6 @@ An independent test of the three commands found eleven gaps, with two causes.
 - `--bind` renamed `u2` to `u1` and left a logged `u1` alone, which merged two rows.
 - Any formula that began with `pc` or `stack` counted as generated by the PlusCal translator.
 
-**The mutator saw only the leaves of `Next`.** It skipped the sets and arguments on the way there, the conditions of `CASE`, and the difference of a variable. The mutant of `Set(k, 1)` named a parameter, so it was invalid and dropped.
+**The mutator saw only the leaves of `Next`.** It skipped the sets and arguments on the way there, the conditions of `CASE`, and the difference of a variable. The mutant of `Set(k, 1)` named a parameter, so it was invalid and dropped. With a mutant of the filter, `test` still skipped the refused step, because the model has no firing with those arguments; they now come from the mutant.
 
 **Left open:** `\E u \in ready` has no mutant, since the text does not say which larger set `u` ranges over. The type invariant often does, but for messages that set is too large to enumerate. The values that the set has in other reachable states would be the right choice, and need an edit that is not textual.

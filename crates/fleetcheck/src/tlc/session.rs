@@ -192,6 +192,9 @@ impl Session<'_> {
         let mut runner = Runner::new(&flags.own.target, &flags.own.resources, stop)?;
         // After a deadline or a signal, a result must still be described.
         let checked = CheckedSpecification::load(&spec.get_sources(), &Default::default())?;
+        if flags.simulation.is_some() && !checked.specification.postconditions.is_empty() {
+            bail!("-simulate cannot check a POSTCONDITION; remove it from the configuration");
+        }
         let mut first_failure = None;
         let result = loop {
             let result = match runner.execute_run(&spec, stop) {

@@ -224,3 +224,30 @@ fn a_guard_behind_a_constant_switch_is_no_bound() {
         1,
     );
 }
+
+#[test]
+fn a_step_that_a_filter_refuses_is_tried() {
+    let module = r"VARIABLES ready, done
+Init == ready = {} /\ done = {}
+Prepare(u) == ready' = ready \cup {u} /\ UNCHANGED done
+Commit(u) == done' = done \cup {u} /\ UNCHANGED ready
+Next == (\E u \in {1} : Prepare(u)) \/ \E u \in {v \in {1} : v \in ready} : Commit(u)";
+    let sandbox = create_sandbox(module, "INIT Init NEXT Next");
+    let adapter = r#"while read -r request; do
+  refused=false
+  case "$request" in
+    *'"start"'*) is_blocked=true;;
+    *'"Prepare"'*) is_blocked=false;;
+    *'"Commit"'*) refused=$is_blocked;;
+  esac
+  echo "{\"refused\": $refused}"
+done"#;
+    run_adapter(&sandbox, "Main.tla", adapter, 0);
+    let report = run_adapter(
+        &sandbox,
+        "Main.tla",
+        &adapter.replace("$is_blocked", "false"),
+        1,
+    );
+    assert_eq!(list_rules(&report).last(), Some(&"Commit"));
+}

@@ -417,3 +417,11 @@ fn the_stand_in_translates_an_algorithm() {
         SUCCESS,
     );
 }
+
+/// TLC evaluates it, and exits with 10.
+#[test]
+fn a_simulation_refuses_a_postcondition() {
+    let sandbox = create_sandbox("INIT Init NEXT Next POSTCONDITION IsDeep");
+    let output = sandbox.run_command("tlc -simulate num=1 M", 255);
+    assert_contains(&output.stdout, "cannot check a POSTCONDITION");
+}

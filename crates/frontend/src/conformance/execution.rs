@@ -92,9 +92,17 @@ impl<I: Interpreter> Execution<'_, I> {
     fn run_step(&mut self, step: &TestStep, exchange: Exchange) -> Result<(), String> {
         let (interpreter, outline) = (self.interpreter, self.interpreter.get_outline());
         let line = json!({"rule": step.rule, "parameters": step.parameters, "state": step.choice});
-        let (predictions, intended) = self
+        let (mut predictions, intended) = self
             .names
             .resolve_json(&line, |event| self.predict_step(event))?;
+        for prediction in predictions.iter_mut().filter(|it| it.firings.is_empty()) {
+            prediction.firings.extend(
+                prediction
+                    .state
+                    .as_ref()
+                    .and_then(|it| self.find_filtered_instance(step, it)),
+            );
+        }
         let firings = || predictions.iter().flat_map(|it| &it.firings);
         let is_beyond_bounds =
             |effect: &Effect<_>| matches!(effect, Effect::Pruned(_) | Effect::Failed(_));
@@ -259,6 +267,37 @@ impl<I: Interpreter> Execution<'_, I> {
             .cloned();
         drop(successors);
         (predictions, intended)
+    }
+
+    /// Returns `step` as a disabled firing if only a mutant has its arguments, because the model filters them out.
+    fn find_filtered_instance(
+        &self,
+        step: &TestStep,
+        state: &I::State,
+    ) -> Option<(usize, Firing<I::State>)> {
+        let outline = self.interpreter.get_outline();
+        let rule = outline.rules.iter().position(|it| it.name == step.rule)?;
+        let keys = self.catalogs.get_step_catalog(1).get_parameter_keys(rule);
+        let values = self.interpreter.describe_state(state);
+        let mutants = self
+            .context
+            .mutants
+            .iter()
+            .filter(|it| it.rules.contains(&rule));
+        let mut steps = mutants
+            .flat_map(|it| it.oracle.list_steps(Some(&values), &|it| it == rule))
+            .flatten();
+        let found = steps.find(|it| {
+            convert_bindings(keys.iter().zip(&*it.arguments), outline.notation) == step.parameters
+        })?;
+        Some((
+            rule,
+            Firing {
+                arguments: found.arguments,
+                effect: Effect::Disabled,
+                covers_hit: Vec::new(),
+            },
+        ))
     }
 
     /// Returns the state, the rule and the firing of each refusal.

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use fleetcheck_tla_model::{PLANTED_FAULT, PlantedFault, REACH_COUNTS};
 use itertools::Itertools;
+use rayon::prelude::*;
 
 use crate::generator::Generator;
 use crate::productions::Type::{self, *};
@@ -244,18 +245,20 @@ const FAULTS: [PlantedFault; 6] = [
 ];
 
 fn compare_seeds(seeds: Range<u64>, libraries: &[PathBuf]) {
-    let (mut coverage, mut reach_counts) = (Coverage::default(), [0; FAULTS.len()]);
-    let mut differences = seeds.clone().filter_map(|seed| {
+    let compare_seed = |seed| {
         REACH_COUNTS.with_borrow_mut(|counts| counts.fill(0));
-        let difference = find_difference(seed, libraries, &mut coverage);
-        for (count, fault) in reach_counts.iter_mut().zip(FAULTS) {
-            *count += usize::from(REACH_COUNTS.with_borrow(|counts| counts[fault as usize] > 0));
-        }
-        difference
-    });
-    let differences = differences.join("\n");
+        let difference = find_difference(seed, libraries, &mut Coverage::default());
+        (
+            difference,
+            FAULTS.map(|fault| REACH_COUNTS.with_borrow(|counts| counts[fault as usize] > 0)),
+        )
+    };
+    let results: Vec<_> = seeds.clone().into_par_iter().map(compare_seed).collect();
+    let reach_counts: [usize; FAULTS.len()] =
+        std::array::from_fn(|index| results.iter().filter(|(_, it)| it[index]).count());
+    let differences = results.iter().flat_map(|(it, _)| it).join("\n");
     assert!(differences.is_empty(), "{differences}");
-    println!("{coverage:?}; the specifications that reach {FAULTS:?}: {reach_counts:?}");
+    println!("The specifications that reach {FAULTS:?}: {reach_counts:?}");
     assert!(
         reach_counts
             .iter()

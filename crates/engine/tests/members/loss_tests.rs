@@ -22,12 +22,16 @@ fn create_tuning() -> Tuning {
 /// Loses a member at the end of each round in turn, and another during the recovery. Returns the
 /// phases of those rounds.
 pub fn lose_members_in_every_round(problem: &Problem) -> BTreeSet<String> {
+    &lose_members(problem, true) | &lose_members(problem, false)
+}
+
+fn lose_members(problem: &Problem, is_copying: bool) -> BTreeSet<String> {
     let (expected, mut problem) = (search_alone(problem), problem.clone());
     problem.hooks.enabled.push(Hook::FewShards);
     problem.tuning.ignore_speeds = true;
     let create_cluster = || {
         let mut cluster = Cluster::new(&problem, 4);
-        cluster.is_copying = true;
+        cluster.is_copying = is_copying;
         cluster
     };
     let mut fault_free = create_cluster();

@@ -251,7 +251,17 @@ fn the_migration_of_a_deposed_leader_does_not_undo_a_deletion() {
             .read_dir()
             .is_ok_and(|mut entries| entries.next().is_some())
     };
-    wait_until(is_copying);
+    let has_migrated = |node| {
+        sandbox
+            .read_file(&format!("cluster/node-{node}/node.log"))
+            .contains("migrated the log")
+    };
+    wait_until(|| is_copying() || has_migrated(2) || has_migrated(3));
+    if !is_copying() {
+        // Another member has won the first election, so this cluster cannot reach the case.
+        drop(cluster);
+        return the_migration_of_a_deposed_leader_does_not_undo_a_deletion();
+    }
     cluster.signal_node(0, Signal::STOP);
     cluster.run_command("delete 1 --timeout 90s", 0);
     // An active run would delay the handover to the coordinator.

@@ -228,6 +228,10 @@ fn a_slow_worker_is_evicted_only_while_enough_work_remains() {
             create_workload(12, 0.1),
             [(slowdown_time, create_slowdown(2))],
         );
+        assert!(
+            world.runs[&1].ended_at > SECOND * slowdown_time,
+            "the run ended before the slowdown"
+        );
         assert_eq!(world.list_evictions().len(), eviction_count);
     }
 }

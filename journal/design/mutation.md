@@ -16,6 +16,20 @@ One of the invariants was vacuous. Nothing in a verdict shows that.
 The sites come from the resolved tree in TLA+, which knows levels and calls, and from the syntax tree in Murphi. A definition that both a rule and a property use is left alone:
 dropping a conjunct of it would weaken the property in the same way, and both outcomes would mean nothing.
 
+## A set as a guard
+
+`\E u \in ready : Commit(u)` has no conjunct to drop, so `test` passed a service that committed an update which was not ready. The mutant needs a wider set, as text.
+
+| Wider set | Problem |
+|---|---|
+| From the type invariant | Many specifications have none, or only `msgs \subseteq Message` with infinite fields |
+| A product of the sampled values of each field | A message of Raft has 1e5 such combinations, and the action runs for each in every state |
+| The sampled elements as literals | A module cannot name `u1`, and a literal breaks a `SYMMETRY` |
+| **The orbits of the sampled elements** | Chosen. A model value becomes a variable over the constant set that has it. |
+
+The sample is 24 seeded walks of 64 steps, so a set that changes only later has no mutant. One that never changes in the sample is no guard.
+The id does not hold the elements, since any edit can change the sample.
+
 ## Equivalent or survived
 
 Equal counts and digests say that the states are equal, but not the steps. In that protocol, 5 of 15 mutants with equal states have another step, such as a conflict without a conflicting version.

@@ -34,6 +34,8 @@ pub struct Mutation {
     /// The bytes that `replacement` replaces.
     pub range: Range<usize>,
     pub replacement: String,
+    /// Stands for a long `replacement` that an unrelated edit can change, in ids and reports.
+    pub summary: Option<String>,
     /// The rule, definition or property that has the text.
     pub declaration: String,
     /// Indexes into [`Outline::rules`](crate::Outline::rules) of the rules whose steps can change.

@@ -110,7 +110,7 @@ pub trait SourceModel: Send + Sync {
     /// comments and layout, and to what else its meaning depends on.
     fn normalize_declarations(&self) -> BTreeMap<String, [String; 2]>;
 
-    fn list_mutations(&self) -> MutationList;
+    fn list_mutations(&self, stop: &CancellationToken) -> MutationList;
 
     /// Reports the mistakes for which [`Self::lower_model`] refuses the model, and which the interpreter
     /// does not: a false assumption about the constants, or an error in the initial predicate.

@@ -61,7 +61,7 @@ impl TestedModel {
         stop: &CancellationToken,
     ) -> Result<Self, JobError> {
         let model = load_valid_model(spec, stop)?;
-        let (mutations, outline) = (model.get_source().list_mutations(), model.get_outline());
+        let (mutations, outline) = (model.get_source().list_mutations(stop), model.get_outline());
         let load_mutant = |(index, mutation): (usize, &Mutation)| {
             let role = match mutation.kind {
                 MutationKind::Guard

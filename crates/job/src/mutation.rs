@@ -24,7 +24,7 @@ impl RunSpec {
         stop.run_until_cancelled(MODEL_STACK_BYTES, move |stop| {
             Ok(LoadedModel::load(&spec, stop)?
                 .get_source()
-                .list_mutations())
+                .list_mutations(stop))
         })
     }
 

@@ -68,7 +68,8 @@ impl MutantReport {
     pub fn create_reports(list: &MutationList) -> Vec<Self> {
         let mut counts = HashMap::new();
         let create_report = |mutation: &Mutation| {
-            let [original, replacement] = [list.get_original_text(mutation), &mutation.replacement]
+            let replacement = mutation.summary.as_ref().unwrap_or(&mutation.replacement);
+            let [original, replacement] = [list.get_original_text(mutation), replacement]
                 .map(|text| text.split_whitespace().join(" "));
             let declaration = mutation.declaration.clone();
             let id = match (mutation.kind, &*replacement) {

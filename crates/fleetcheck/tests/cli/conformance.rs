@@ -226,13 +226,19 @@ fn a_guard_behind_a_constant_switch_is_no_bound() {
 }
 
 #[test]
-fn a_step_that_a_filter_refuses_is_tried() {
+fn a_step_that_the_set_of_a_quantifier_refuses_is_tried() {
+    assert_refusal_is_tried(r"{v \in {1} : v \in ready}");
+    assert_refusal_is_tried("ready");
+    assert_refusal_is_tried(r"{v \in ready : v = 1}");
+}
+
+fn assert_refusal_is_tried(set: &str) {
     let module = r"VARIABLES ready, done
 Init == ready = {} /\ done = {}
 Prepare(u) == ready' = ready \cup {u} /\ UNCHANGED done
 Commit(u) == done' = done \cup {u} /\ UNCHANGED ready
-Next == (\E u \in {1} : Prepare(u)) \/ \E u \in {v \in {1} : v \in ready} : Commit(u)";
-    let sandbox = create_sandbox(module, "INIT Init NEXT Next");
+Next == (\E u \in {1} : Prepare(u)) \/ \E u \in SET : Commit(u)";
+    let sandbox = create_sandbox(&module.replace("SET", set), "INIT Init NEXT Next");
     let adapter = r#"while read -r request; do
   refused=false
   case "$request" in

@@ -314,6 +314,7 @@ fn guards_in_sets_arguments_and_cases_have_mutants() {
     for expected in [
         "{2}",
         r"v \in ready",
+        "ready",
         "Set(done, {})",
         "done = {1}",
         "done = {2}",
@@ -325,14 +326,38 @@ fn guards_in_sets_arguments_and_cases_have_mutants() {
     }
 }
 
+/// No property requires that only a sent message is received.
+const NETWORK: &str = r#"---- MODULE Network ----
+CONSTANTS Nodes, Nothing
+VARIABLES sent, received
+Init == sent = {} /\ received = {}
+Send(from, to) == /\ sent = {} /\ from # to
+                  /\ sent' = {[to |-> to, reply |-> Nothing, clock |-> [it \in Nodes |-> it = from]]}
+                  /\ UNCHANGED received
+Receive(m) == received = {} /\ received' = {m} /\ UNCHANGED sent
+Next == \E p \in Nodes : \/ \E q \in Nodes : Send(p, q)
+                         \/ \E m \in {it \in sent : it.to = p} : Receive(m)
+===="#;
+
 #[test]
-#[should_panic(expected = "the set has no mutant")]
-fn known_issue_a_variable_that_selects_a_step_has_a_mutant() {
-    let originals = list_originals(&create_sandbox(IDIOMS, "INIT Init NEXT Next"));
-    assert!(
-        originals.iter().any(|it| it == "ready"),
-        "the set has no mutant"
+fn a_set_that_selects_a_step_has_a_symmetric_mutant_in_an_instance() {
+    let module = "EXTENDS TLC CONSTANTS Servers, None VARIABLES sent, received
+INSTANCE Network WITH Nodes <- Servers, Nothing <- None
+Symmetry == Permutations(Servers)";
+    let config = "INIT Init NEXT Next CONSTANTS Servers = {s1, s2, s3} None = None
+SYMMETRY Symmetry CHECK_DEADLOCK FALSE";
+    let sandbox = create_sandbox(module, config);
+    sandbox.write_file("Network.tla", NETWORK);
+    let report = run_mutate(&sandbox, "Main.tla --filter elements", 1);
+    let [mutant] = &report["mutants"].as_array().unwrap()[..] else {
+        panic!("expected one mutant: {report}");
+    };
+    assert_eq!(
+        mutant["id"],
+        r"Receive: sent -> sent \cup <its elements at other times>"
     );
+    assert_eq!(mutant["outcome"], "survived");
+    assert_eq!(mutant["difference"]["trace"].as_array().unwrap().len(), 2);
 }
 
 #[test]

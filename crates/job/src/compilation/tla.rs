@@ -72,8 +72,8 @@ impl SourceModel for TlaSource {
         self.checked.normalize_definitions()
     }
 
-    fn list_mutations(&self) -> MutationList {
-        self.checked.list_mutations()
+    fn list_mutations(&self, stop: &CancellationToken) -> MutationList {
+        self.checked.list_mutations(stop)
     }
 
     fn check_preconditions(&self, stop: &CancellationToken) -> Result<(), SourceError> {

@@ -62,7 +62,7 @@ impl SourceModel for MurphiModel {
         outline_model(&self.model)
     }
 
-    fn list_mutations(&self) -> MutationList {
+    fn list_mutations(&self, _: &CancellationToken) -> MutationList {
         stacker::grow(RECURSION_STACK_BYTES, || {
             mutations::list_mutations(&self.model, &self.outline)
         })

@@ -119,6 +119,7 @@ impl Mutator<'_> {
             line: span.line,
             range: span.start as usize..span.end as usize,
             replacement: replacement.into(),
+            summary: None,
             declaration: self.declaration.clone(),
             rules: self.rules.clone(),
         });

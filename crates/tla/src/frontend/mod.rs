@@ -11,6 +11,7 @@ mod printing;
 mod ranges;
 mod refusal;
 mod values;
+mod widening;
 
 use std::sync::OnceLock;
 

@@ -3,9 +3,11 @@
 use std::collections::{HashMap, HashSet};
 
 use fleetcheck_frontend::{Mutation, MutationKind, MutationList};
+use fleetcheck_model::CancellationToken;
 use itertools::Itertools;
 
 use super::CheckedSpecification;
+use super::widening::SetWidener;
 use crate::config::parse_config;
 use crate::interpreter::steps::split_formula;
 use crate::limits::grow_stack;
@@ -35,10 +37,12 @@ struct Mutator<'a> {
     rule: Option<usize>,
     declaration: &'a str,
     mutations: Vec<Mutation>,
+    /// Indexes into `mutations` that lack their added elements, each with the set to sample for those.
+    widenings: Vec<(usize, Span)>,
 }
 
 impl CheckedSpecification {
-    pub fn list_mutations(&self) -> MutationList {
+    pub fn list_mutations(&self, stop: &CancellationToken) -> MutationList {
         let specification = &self.specification;
         let invariants = specification.get_declared_invariants().iter();
         let properties = invariants.chain(&specification.unexpanded_properties);
@@ -54,10 +58,12 @@ impl CheckedSpecification {
             rule: None,
             declaration: "Next",
             mutations: Vec::new(),
+            widenings: Vec::new(),
         };
         if let Some(next) = next {
             mutator.visit_steps(next, None, &self.actions, &[]);
         }
+        mutator.complete_widenings(stop);
         mutator.rule = None;
         mutator.mutate_fairness(&property_spans);
         for property in properties {
@@ -119,6 +125,7 @@ impl<'a> Mutator<'a> {
                 line: self.specification.get_line_number(span),
                 range: span.start as usize..span.end as usize,
                 replacement: replacement.into(),
+                summary: None,
                 declaration: self.declaration.to_owned(),
                 rules: self.rule.into_iter().collect(),
             });
@@ -164,7 +171,51 @@ impl<'a> Mutator<'a> {
         }
     }
 
-    /// Visits the formula of each rule, with `inputs`: the sets and the arguments on the way to it.
+    /// Adds a mutation in which the `set` of an existential quantifier has more elements.
+    fn widen_set(&mut self, set: &'a Expr) {
+        // A filter and a subtrahend are guards with mutations of their own.
+        let mut base = set;
+        loop {
+            base = match &base.kind {
+                ExprKind::Binder(Binder::Filter, bounds, _) => &bounds[0].set,
+                ExprKind::Builtin(Builtin::Difference, operands) => &operands[0],
+                _ => break,
+            }
+        }
+        let may_change = base.contains_node(&|node| match node.kind {
+            ExprKind::Variable(_) | ExprKind::Local(..) => true,
+            _ => (self.find_callee(node)).is_some_and(|it| it.level != Level::Constant),
+        });
+        let index = self.mutations.len();
+        if may_change {
+            self.add_mutation(MutationKind::Guard, base.span, self.get_text(base));
+        }
+        (self.widenings).extend((index < self.mutations.len()).then_some((index, set.span)));
+    }
+
+    fn complete_widenings(&mut self, stop: &CancellationToken) {
+        if self.widenings.is_empty() {
+            return;
+        }
+        let spans = self.widenings.iter().map(|it| it.1);
+        let widener = SetWidener::new(self.specification, spans, stop);
+        for &(index, span) in &self.widenings {
+            if let Some(added) = widener.format_added_set(span) {
+                let mutation = &mut self.mutations[index];
+                let set = &mutation.replacement;
+                mutation.summary = Some(format!(r"{set} \cup <its elements at other times>"));
+                // The bullets of a set of several lines must keep their columns.
+                let before =
+                    &self.specification.sources[mutation.file].text[..mutation.range.start];
+                let column = before.chars().rev().take_while(|it| *it != '\n').count();
+                let gap = set.contains('\n').then(|| format!("\n{:column$}", ""));
+                mutation.replacement =
+                    format!(r"(({}{set}) \cup {added})", gap.unwrap_or_default());
+            }
+        }
+    }
+
+    /// Visits the formula of each rule, with `inputs`: the quantifiers and the calls on the way to it.
     fn visit_steps(
         &mut self,
         formula: &'a Expr,
@@ -175,14 +226,7 @@ impl<'a> Mutator<'a> {
         self.declare_locals(formula);
         match split_formula(self.specification, formula, action) {
             Some((parts, inner)) => {
-                let mut inputs = inputs.to_vec();
-                match &formula.kind {
-                    ExprKind::Binder(_, bounds, _) => {
-                        inputs.extend(bounds.iter().map(|it| &it.set))
-                    }
-                    ExprKind::Call(_, arguments) => inputs.extend(arguments),
-                    _ => {}
-                }
+                let inputs = [inputs, &[formula]].concat();
                 for part in parts {
                     grow_stack(|| self.visit_steps(part, inner, actions, &inputs));
                 }
@@ -191,19 +235,32 @@ impl<'a> Mutator<'a> {
                 self.rule = actions.iter().position(|it| *it == action);
                 self.declaration =
                     action.map_or("Next", |id| &self.specification.definitions[id].name);
-                inputs.iter().for_each(|it| self.visit_input(it));
+                inputs.iter().for_each(|it| self.visit_inputs(it));
                 self.visit_expression(formula, Role::Action);
             }
         }
     }
 
-    fn visit_input(&mut self, input: &'a Expr) {
-        let role = if self.is_action(input) {
-            Role::Action
-        } else {
-            Role::Value
-        };
-        self.visit_expression(input, role);
+    /// Visits the sets of a quantifier, or the arguments of a call.
+    fn visit_inputs(&mut self, action: &'a Expr) {
+        match &action.kind {
+            ExprKind::Binder(binder, bounds, _) => {
+                for bound in bounds {
+                    if *binder == Binder::Exists {
+                        self.widen_set(&bound.set);
+                    }
+                    self.visit_expression(&bound.set, Role::Value);
+                }
+            }
+            ExprKind::Call(_, arguments) | ExprKind::Local(_, arguments) => {
+                for argument in arguments {
+                    let is_action = self.is_action(argument);
+                    let role = if is_action { Role::Action } else { Role::Value };
+                    self.visit_expression(argument, role);
+                }
+            }
+            _ => {}
+        }
     }
 
     /// Visits the body of the definition that `call` names, unless it is shared or a library's.
@@ -293,14 +350,12 @@ impl<'a> Mutator<'a> {
                 let values = arms.iter().map(|(_, value)| value).chain(other.as_deref());
                 values.for_each(|it| self.visit_expression(it, Role::Action));
             }
-            ExprKind::Binder(Binder::Exists | Binder::Forall, bounds, body) => {
-                bounds
-                    .iter()
-                    .for_each(|it| self.visit_expression(&it.set, Role::Value));
+            ExprKind::Binder(Binder::Exists | Binder::Forall, _, body) => {
+                self.visit_inputs(action);
                 self.visit_expression(body, Role::Action);
             }
-            ExprKind::Call(_, arguments) | ExprKind::Local(_, arguments) => {
-                arguments.iter().for_each(|it| self.visit_input(it));
+            ExprKind::Call(..) | ExprKind::Local(..) => {
+                self.visit_inputs(action);
                 self.visit_callee(action, Role::Action);
             }
             ExprKind::Builtin(Builtin::Unchanged, _) => {}
@@ -472,6 +527,7 @@ impl<'a> Mutator<'a> {
                 line: self.specification.get_line_number(name.span),
                 range: name.span.start as usize..text.len() - rest.len(),
                 replacement: String::new(),
+                summary: None,
                 declaration: name.text,
                 rules: Default::default(),
             });

@@ -70,10 +70,16 @@ pub fn test_any_binding(
 }
 
 pub fn evaluate_bounds(bounds: &[Bound], environment: Environment) -> Result<Vec<Arc<[Value]>>> {
-    bounds
-        .iter()
-        .map(|bound| evaluate_set(&bound.set, environment))
-        .collect()
+    let evaluate_bound = |bound: &Bound| {
+        let set = evaluate_set(&bound.set, environment)?;
+        if let Some(sets) = &environment.evaluator.interpreter.recorded_sets
+            && let Some(values) = sets.lock().get_mut(&bound.set.span)
+        {
+            values.insert(set.clone());
+        }
+        Ok(set)
+    };
+    bounds.iter().map(evaluate_bound).collect()
 }
 
 pub fn evaluate_binder(

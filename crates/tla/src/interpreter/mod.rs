@@ -20,7 +20,8 @@ mod unchanged;
 mod validation;
 
 pub use applied_key::AppliedKey;
-use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use fleetcheck_model::CancellationToken;
 use indexmap::IndexSet;
@@ -47,7 +48,12 @@ pub struct Interpreter<'a> {
     stop: CancellationToken,
     /// If given, records what is printed.
     output: Option<Mutex<text::Output>>,
+    /// If given, records the values of these sets of bounds.
+    recorded_sets: Option<parking_lot::Mutex<RecordedSets>>,
 }
+
+/// By the span of the set of a bound, its distinct values.
+pub(crate) type RecordedSets = HashMap<Span, IndexSet<Arc<[Value]>>>;
 
 fn view_state(state: Option<&[Value]>) -> StateView<'_> {
     state.map_or(StateView::Absent, StateView::Complete)
@@ -71,7 +77,21 @@ impl<'a> Interpreter<'a> {
             callers: (specification.definitions.iter().map(|_| OnceLock::new())).collect(),
             stop,
             output: None,
+            recorded_sets: None,
         }
+    }
+
+    /// Makes the interpreter record the values of the sets of bounds at `spans`.
+    pub(crate) fn record_sets(self, spans: impl IntoIterator<Item = Span>) -> Self {
+        let sets = RecordedSets::from_iter(spans.into_iter().map(|it| (it, IndexSet::new())));
+        Self {
+            recorded_sets: Some(sets.into()),
+            ..self
+        }
+    }
+
+    pub(crate) fn take_recorded_sets(self) -> RecordedSets {
+        self.recorded_sets.unwrap_or_default().into_inner()
     }
 
     /// Makes the interpreter add the distinct lines of `Print` to `lines`, and count its steps.

@@ -54,7 +54,9 @@ The first design had watched constructs that have a register, and so had missed 
 | `=`, and the comparisons within every set operator | The first difference | Strict mode, below |
 | A permutation that changes the type of a model value | | A doubt |
 
-`BagUnion` sums counts, which are positive in a bag, so it overflows in all orders or in none.
+`BagUnion` is not watched. It was listed as a risk, because a negative count could cancel an overflow in one order. That was a wrong guess: each of its steps is a `(+)`,
+which fails on every count below 1 of both operands, so such a count is an error in all orders, and positive counts overflow in all or in none. TLC adds negative counts there, and so
+has a value where this fails. `BagCardinality` rejects them too, and `BagOfAll`, which accepts them, is a watched fold by `+`. A test has all three with a count of -1 in either order.
 
 Comparisons are everywhere: in the store, in lazy values, in the queries of trees and in the assumptions of tables. All of those are already exact about *errors*,
 and fall back to the plain comparison if one is possible. So a search runs in *strict mode*, in which the store fails if two values conflict at any position that

@@ -253,7 +253,7 @@ fn a_quantified_property_is_a_doubt_only_over_an_asymmetric_set() {
 /// search with symmetry. `formula` is on line 7.
 fn create_late_sandbox(formula: &str, config: &str) -> Sandbox {
     let body = format!(
-        r"INSTANCE FiniteSets CONSTANTS Nodes, Wide VARIABLES clock, owner, members
+        r"INSTANCE FiniteSets INSTANCE Bags CONSTANTS Nodes, Wide VARIABLES clock, owner, members
 Swaps == Permutations(Nodes)  Late == clock = <<62, 2, 59>>
 Init == clock = <<0, 0, 0>> /\ owner \in Nodes /\ members = {{}}
 Weight(node) == IF node = owner THEN 1 ELSE 0  Inverse(node) == 1 \div Weight(node)
@@ -386,6 +386,26 @@ fn a_sum_that_overflows_in_another_order_is_found() {
     let sandbox = create_variant("2147483647");
     assert_search_is_repeated(&sandbox, "");
     check_main(&create_variant("100000"), "", 0);
+}
+
+/// `BagUnion` is not watched, so it must reject a count that could cancel another one.
+#[test]
+fn a_bag_with_a_negative_count_fails_in_every_order() {
+    for operand in ["n = owner", "n # owner"] {
+        let counts = format!(
+            r"[k \in {{<<0, 0>>}} \cup {{<<1, n>> : n \in members}} |-> LET n == k[2] IN IF k[1] = 0 THEN 1 ELSE IF {operand} THEN 2147483647 ELSE 0 - 1]"
+        );
+        for formula in [
+            r"BagUnion({[e \in {k, <<2, 0>>} |-> IF e = k THEN 1 ELSE C[k]] : k \in DOMAIN C}) # <<>>",
+            "BagOfAll(LAMBDA k : 0, C) # <<>>",
+            "BagCardinality(C) > 0",
+        ] {
+            let formula = format!("LET C == {counts} IN {formula}");
+            let sandbox = create_late_sandbox(&formula, "NEXT Step INVARIANT Formula");
+            let result = check_main(&sandbox, "--space flat", 1);
+            assert_eq!(result["violation"]["length"], 123, "{formula}");
+        }
+    }
 }
 
 #[test]

@@ -71,6 +71,9 @@ in TLC's order. Another result is the doubt, and ends strict mode on that thread
 | A fallback at each operator | More than a dozen sites, and each new lazy operator is another |
 | **Strict mode, and one fallback in the expander** | Chosen. Only values whose first difference lies in a reorderable part pay. The doubt cannot name the operator's line. |
 
+One construct turned a strict failure into a value: the `Attempt` of the invariants that a view appends to its key. A successor then got the key of a violating state, although its invariant holds in TLC's order,
+and with `--allow symmetry` the result had 5 states for TLC's 4. Such keys now count like failures when the expander decides whether to repeat a call. Every other `Attempt` only selects a shortcut, or runs without symmetry.
+
 A seeded test compares the strict operators of the store with those on all images of 20,000 random values.
 
 ## A doubt must not depend on caches
@@ -99,6 +102,17 @@ By induction on the expression, an evaluation fails in both of two states with e
 
 **Counters.** Without its view, a counter on a cycle always overflows, after 2^31 steps. So the proof needs a horizon. The depth of the search is no use: a view with depth 1 hides
 `n + 40000`, which fails at step 53,688. The horizon is 2^24 steps instead, which admits an increment of up to 64 per step, also through other counters.
+
+That horizon was an assumption: with a visible counter to 25 million, a hidden `n + 64` overflows in TLC, and the search with [frozen variables](frozen-variables.md) verified it. Three cases differ:
+
+| Search | What holds |
+|---|---|
+| Of views | It evaluates the states that TLC does, with their hidden values, at any depth. |
+| Frozen, in levels | TLC evaluates a state at its depth, so no counter exceeds the bound of the last level. From 2^24 levels on, the run starts again as a search of views. A doubt was the other option, but it answers nothing. |
+| Frozen, on sets in closure order | It knows no depth. The verdict is still that of the specification: integers are unbounded in TLA+, no rule of the inference needs their width to show that an operator is defined, and nothing reads the counter. Only TLC's 32 bits can fail, as for any unused integer. |
+
+Rejected for the last case: the number of states as a bound on the depth, since the searches that need sets have more than 2^31; a second search in levels, which costs many times the closure; and a bound
+from the firings of saturation, which multiplies over the layers.
 
 Ignoring guards costs precision. A visible `n` with `n < 3 /\ n' = n + 1` is a counter, so the hidden `total + n` is a spurious doubt, unless an invariant has a conjunct such as `n \in 0..3`. A state that violates it is not expanded, so it bounds every unprimed read. That was wrong for the state within `A \cdot B`, which an independent reading found, so a composition turns it off. So is an `EXCEPT` on a hidden function whose domain grows.
 None of the 8 public configurations with a `VIEW` changed its verdict or its doubts.

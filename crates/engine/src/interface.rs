@@ -78,6 +78,8 @@ pub struct Summary {
     pub unconfirmed_remarks: Vec<String>,
     /// The search stopped at `max_depth` with a non-empty level.
     pub reached_depth_bound: bool,
+    /// The search had more than [`Self::DEEP_LEVEL_COUNT`] levels, in either order.
+    pub is_deep: bool,
     /// The cycle queries are undecided, because the search has stored only the representatives of
     /// orbits. They need a search without symmetry.
     pub needs_concrete_states: bool,
@@ -88,6 +90,10 @@ pub struct Summary {
     /// Chunks that a member expanded for another.
     pub stolen_chunk_count: u64,
     pub execution: Option<Execution>,
+}
+
+impl Summary {
+    pub const DEEP_LEVEL_COUNT: u32 = 1 << 24;
 }
 
 /// A snapshot of one member's view of the search.

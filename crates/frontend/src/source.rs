@@ -91,6 +91,11 @@ pub trait SourceModel: Send + Sync {
         false
     }
 
+    /// Whether a search keeps some variables constant, so that it misses their overflow after very many steps.
+    fn has_frozen_variables(&self) -> bool {
+        false
+    }
+
     /// Whether every path is known to have a continuation that satisfies the fairness conditions.
     fn is_machine_closed(&self, _stop: &CancellationToken) -> bool {
         true

@@ -1,7 +1,7 @@
 //! Runs that need several searches, or several encodings.
 
 use fleetcheck_engine::{
-    Advance, Engine, EngineError, Outbox, Participant, Resources, Space, run_alone,
+    Advance, Engine, EngineError, Outbox, Participant, Resources, Space, Summary, run_alone,
 };
 use fleetcheck_job::{RunResult, RunSpec, SourceFile, prepare};
 
@@ -151,4 +151,34 @@ Swaps == Permutations(Nodes)
             "after the loss of round {lost_round}"
         );
     }
+}
+
+#[test]
+fn a_search_that_is_deep_enough_for_a_hidden_counter_to_overflow_is_repeated_with_it() {
+    let module = r"---- MODULE Deep ----
+EXTENDS Naturals
+VARIABLES phase, ticks
+Init == phase = 0 /\ ticks = 0
+Next == phase' = 1 - phase /\ ticks' = ticks + 64
+View == phase
+====";
+    let mut spec = RunSpec::new("Deep.tla", module);
+    spec.config = Some(SourceFile {
+        name: "Deep.cfg".into(),
+        text: "INIT Init NEXT Next VIEW View".into(),
+    });
+    // A real search of that depth takes minutes.
+    let finish_search = |spec: &RunSpec, is_deep: bool| {
+        let job = prepare(spec).unwrap();
+        let engine = Engine::new(job.get_problem(), Resources::new(1, u64::MAX)).unwrap();
+        let summary = run_alone(&engine, &[], drop).unwrap();
+        assert!(!summary.is_deep);
+        job.finish(Summary { is_deep, ..summary }).unwrap()
+    };
+    let shallow = finish_search(&spec, false);
+    assert!(shallow.restart.is_none() && shallow.bounds.assumptions.is_empty());
+    spec.adjustments = finish_search(&spec, true).restart.unwrap();
+    let repeated = finish_search(&spec, true);
+    assert_eq!(repeated.restart, None);
+    assert_eq!(repeated.bounds.assumptions, ["VIEW"]);
 }

@@ -41,6 +41,7 @@ pub use commutative_recursion::CommutativeRecursion;
 pub use config::remove_property;
 pub use data_files::DataReader;
 pub use fleetcheck_frontend::DoubtName;
+pub use inference::COUNTER_STEP_LIMIT;
 pub use interpreter::*;
 pub use limits::{SET_SIZE_LIMIT, TREE_SIZE_LIMIT};
 pub use load::*;

@@ -87,6 +87,7 @@ impl Conclusion {
                 &ledger.statistics.learned_remarks - &ledger.statistics.remarks,
             ),
             reached_depth_bound: last_level.is_some() && last_level == problem.max_depth,
+            is_deep: ledger.get_level_count() > Summary::DEEP_LEVEL_COUNT,
             needs_concrete_states: problem.check_liveness
                 && is_safe
                 && !ledger.liveness.is_finished(&compiled.liveness),

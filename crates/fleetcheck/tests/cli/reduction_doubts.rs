@@ -882,6 +882,21 @@ View == phase"#;
     assert!(!output.status.success(), "the error is hidden");
 }
 
+#[test]
+fn a_comparison_that_fails_only_in_another_order_adds_no_view() {
+    let body = r#"CONSTANT Nodes VARIABLES owner, ticks, ghost, clock
+Swaps == Permutations(Nodes)  View == <<owner, clock>>
+Init == owner = (CHOOSE n \in Nodes : TRUE) /\ ticks = 0 /\ ghost = 0 /\ clock = 0
+Next == \/ clock < 3 /\ clock' = clock + 1 /\ ghost' \in 0..1 /\ UNCHANGED <<owner, ticks>>
+        \/ ticks' = ticks + 1 /\ UNCHANGED <<owner, ghost, clock>>
+Safe == ghost = 1 => [n \in Nodes |-> IF n = owner THEN 1 ELSE "x"] # [n \in Nodes |-> 2]"#;
+    let config =
+        "INIT Init NEXT Next INVARIANT Safe VIEW View SYMMETRY Swaps CONSTANT Nodes = {a, z}";
+    let result = check_main(&create_sandbox(body, config), "--allow symmetry,view", 0);
+    assert_eq!(result["states"], 4, "TLC's count");
+    assert_doubt(&result, "symmetry", 4);
+}
+
 /// `Bound` is on line 7.
 fn create_retry_sandbox(next: &str, config: &str) -> Sandbox {
     let body = format!(

@@ -35,6 +35,7 @@ fn load_source(spec: &RunSpec, stop: &CancellationToken) -> Result<Box<dyn Sourc
             }
             // A step that changes only a hidden variable prevents such a deadlock.
             let may_freeze = spec.options.deadlock != Some(DeadlockMode::Stuttering)
+                && !spec.adjustments.needs_hidden_values
                 && !checked.specification.list_hidden_variables().is_empty();
             let frozen = may_freeze.then(|| checked.specification.freeze_hidden_variables(stop));
             Box::new(TlaSource::new(checked, frozen.and_then(Result::ok)))

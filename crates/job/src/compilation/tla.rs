@@ -3,13 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use fleetcheck_engine::Summary;
 use fleetcheck_frontend::{
     Doubt, DoubtName, Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, MutationList,
     Oracle, Outline, PrintedText, SetLayout, SourceError, SourceModel, Value, Violation,
 };
 use fleetcheck_model::{CancellationToken, FailureId, Instance, multiply_checksums};
 use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
-use fleetcheck_tla::{Diagnostic, ErrorKind, ExprKind, SearchCounts, Specification};
+use fleetcheck_tla::{
+    COUNTER_STEP_LIMIT, Diagnostic, ErrorKind, ExprKind, SearchCounts, Specification,
+};
 use fleetcheck_tla_model::{
     LoweredSpecification, LoweringOptions, SampleCache, has_partial_digest, is_machine_closed,
     is_print_sampled, lower_specification,
@@ -54,6 +57,11 @@ impl SourceModel for TlaSource {
 
     fn has_hidden_variables(&self) -> bool {
         !(self.get_searched_specification().list_hidden_variables()).is_empty()
+    }
+
+    fn has_frozen_variables(&self) -> bool {
+        const { assert!(Summary::DEEP_LEVEL_COUNT <= COUNTER_STEP_LIMIT) };
+        self.frozen.is_some()
     }
 
     fn is_machine_closed(&self, stop: &CancellationToken) -> bool {

@@ -53,6 +53,14 @@ impl Job {
         let rule_count = description.rules.len();
         summary.rule_counts[rule_count - description.repeated_rule_count..].fill(0);
         let mut adjustments = self.spec.adjustments.clone();
+        if summary.is_deep && self.model.get_source().has_frozen_variables() {
+            let adjustments = Adjustments {
+                needs_hidden_values: true,
+                ..Adjustments::default()
+            };
+            let reason = "at this depth, a counter that the VIEW hides may overflow";
+            return self.request_restart(adjustments, reason);
+        }
         let is_undecided = self.compiled.encoding.may_skip_error(&summary.remarks);
         adjustments.is_symmetry_undecided |= is_undecided;
         let Some(counterexample) = &summary.counterexample else {

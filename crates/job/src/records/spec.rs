@@ -48,6 +48,9 @@ pub struct Adjustments {
     /// A search on sets has met a doubt that only a flat search can confirm.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub needs_flat_space: bool,
+    /// A search with frozen variables was so deep that a counter among them may have overflowed.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub needs_hidden_values: bool,
     /// The front end's description of a layout that holds the values which overflowed.
     pub layout_hint: Option<String>,
     /// The same for the layout of a search on sets.

@@ -335,6 +335,11 @@ impl Machine {
         });
     }
 
+    /// Counts the successors of the last expansion whose view says that an invariant is false or fails.
+    pub fn count_refuted_views(&self) -> usize {
+        self.tables.builder.refuted_view_count
+    }
+
     /// Whether a successor of `state` has the shape of the layout, but is too long for its overflow areas.
     pub fn has_long_successor(&mut self, state: &[u64]) -> bool {
         let (previous_count, mut expansion) = (self.long_successor_count, Expansion::default());

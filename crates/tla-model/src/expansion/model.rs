@@ -237,11 +237,12 @@ impl TlaExpander {
         omits_repeats: bool,
         numbers: Option<&[u64]>,
     ) {
-        self.run_evaluation(0, |machine| {
+        self.run_evaluation((0, 0), |machine| {
             expansion.reset(machine.get_codec().layout.word_count);
             machine.load_states(states);
             machine.fire_rules(expansion, omits_repeats, numbers);
-            expansion.failures.len()
+            // A view turns the failure of an invariant into a value, which must not come from strict mode.
+            (expansion.failures.len(), machine.count_refuted_views())
         });
         self.update_profile(states);
     }

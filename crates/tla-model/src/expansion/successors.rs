@@ -10,6 +10,7 @@ use crate::memo::UpdateCache;
 use crate::planted::PlantedFault;
 use crate::tables::{Firing, RowBatch, RowOrigin, TableContext, TaskKind, TaskTables};
 use crate::tasks::Tasks;
+use crate::value::Value;
 
 #[derive(Clone)]
 pub struct SuccessorBuilder {
@@ -23,6 +24,8 @@ pub struct SuccessorBuilder {
     pub kept: Successors,
     /// The others, until [`Self::sort_successors`].
     pub excluded: Successors,
+    /// The rows of `kept` whose view says that an invariant is false or fails.
+    pub refuted_view_count: usize,
     /// Whether the invariants, and the constraints, were tested in the current sources.
     has_tested_invariants: bool,
     has_tested_constraints: bool,
@@ -54,6 +57,7 @@ impl SuccessorBuilder {
             update_cache: UpdateCache::default(),
             kept: Successors::default(),
             excluded: Successors::default(),
+            refuted_view_count: 0,
             has_tested_invariants: false,
             has_tested_constraints: false,
             omits_repeats: false,
@@ -115,7 +119,7 @@ impl SuccessorBuilder {
         for successors in [&mut self.kept, &mut self.excluded] {
             (successors.count, successors.stride) = (0, stride);
         }
-        self.omits_repeats = omits_repeats;
+        (self.omits_repeats, self.refuted_view_count) = (omits_repeats, 0);
         self.changed_bits.resize(stride, 0);
         if self.omits_repeats {
             self.omitted_counts.fill(0);
@@ -318,6 +322,16 @@ impl SuccessorBuilder {
         let faults =
             context.apply_firings(&firings, batch, &mut self.update_cache, transitions, rows)?;
         kept.remove_faults(0, &faults, expansion);
+        if context.runner.tasks.has_view_invariants {
+            let codec = &context.runner.evaluator.reader.inputs.codec;
+            let root = *codec.layout.roots.last().expect("a view has a variable");
+            let slot = codec.layout.shapes[root].slots.start;
+            let dictionary = &codec.dictionaries[codec.layout.slots[slot].dictionary];
+            self.refuted_view_count = (kept.get_batch(0).iterate_rows())
+                .map(|row| dictionary.get_value(context.layout.slots[slot].get_code(row)))
+                .filter(|&value| value == Value::from_boolean(false))
+                .count();
+        }
         Ok(())
     }
 }

@@ -33,6 +33,8 @@ pub struct View {
     pub variables: Vec<usize>,
     /// Their values are stored as additional, *derived* variables.
     pub expressions: Vec<Code>,
+    /// The last of `expressions` is whether the invariants that read hidden variables hold.
+    pub has_invariants: bool,
 }
 
 pub struct System {
@@ -170,8 +172,9 @@ pub fn compile_system(
     if let Some(view) = &mut system.view {
         let invariants = specification.list_hidden_invariants().into_iter();
         let invariants = Vec::from_iter(invariants.map(|index| system.invariants[index].clone()));
+        view.has_invariants = !invariants.is_empty();
         view.expressions.extend(
-            (!invariants.is_empty())
+            (view.has_invariants)
                 .then(|| create_node(NodeKind::Attempt(create_builtin(Builtin::And, invariants)))),
         );
     }
@@ -315,6 +318,7 @@ fn split_view(view: &Code, variable_count: usize) -> View {
     View {
         variables,
         expressions,
+        has_invariants: false,
     }
 }
 

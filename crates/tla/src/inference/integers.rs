@@ -1,13 +1,17 @@
 //! Bounds on the integers that an expression can have.
 //!
 //! Let `B(n)` be `2^29 + n * MAX_INCREMENT`. After `n` steps, no counter in a variable exceeds `B(n)` in
-//! magnitude, so none overflows within 2^24 steps.
+//! magnitude, so none overflows within [`COUNTER_STEP_LIMIT`] steps.
 
+pub const COUNTER_STEP_LIMIT: u32 = 1 << 24;
 /// How much one step may add to the magnitude of a counter.
 const MAX_INCREMENT: i64 = 64;
 const INITIAL_BOUND: i64 = 1 << 29;
 /// How far an intermediate result may exceed the bound of the counters.
 const MAX_EXCESS: i64 = 1 << 28;
+const _: () = assert!(
+    INITIAL_BOUND + COUNTER_STEP_LIMIT as i64 * MAX_INCREMENT + MAX_EXCESS <= i32::MAX as i64
+);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Integers {

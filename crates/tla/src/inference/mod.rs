@@ -20,6 +20,7 @@ use itertools::Itertools;
 use self::calls::{Recursion, Scope};
 use self::facts::Facts;
 pub use self::facts::HiddenRead;
+pub use self::integers::COUNTER_STEP_LIMIT;
 use self::integers::Integers;
 use self::types::Type;
 use crate::limits::grow_stack;

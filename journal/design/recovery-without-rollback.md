@@ -93,7 +93,7 @@ The ledger thus leads, and the shards follow. An epoch that ends between the two
 An aborted round may have inserted states, and they stay. So no successor may be sent after a stop: a stopped canonicalizer leaves a state as it is. The start states lacked that check.
 And a thread that has found a violation sends nothing more, so the new pieces of such a level are never committed.
 
-The ledger cannot check the open level of a restored shard, since two correct chains may hold different candidates. That rests on the chain's checksums. As before, nothing checks that an insertion keeps a new state.
+The ledger cannot check the open level of a restored shard, since two correct chains may hold different candidates. The shard does that itself, by the [tallies of its deltas](../bugs/engine/delta-tallies.md). As before, nothing checks that an insertion keeps a new state.
 
 ## Recovery
 

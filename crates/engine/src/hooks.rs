@@ -28,6 +28,12 @@ pub enum Hook {
     DiscardOpenLevels,
     /// Plants a fault: no delta has what an aborted round has inserted.
     ForgetAbortedInserts,
+    /// Plants a fault: the blocks of a delta lack one of its entries.
+    OmitEncodedEntry,
+    /// Plants a fault: a chain advances to a position without the deltas of that position.
+    OmitSavedDeltas,
+    /// Plants a fault: a merge of several sections does not read the smallest.
+    SkipMergedSection,
     /// Plants a fault: a restored shard does not compare its candidates with its closed levels.
     IgnoreRestoredLevels,
     /// Makes `run_round` leave its chunks in the queue, so that a single-threaded simulator can

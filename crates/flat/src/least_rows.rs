@@ -4,10 +4,10 @@ use std::borrow::Cow;
 
 use fleetcheck_model::iterate_bits;
 
-use crate::Rows;
 use crate::hash::hash_words;
 use crate::processor::prefetch_element;
 use crate::slots::{HASH_MASK, find_slot, get_home, reserve_slots};
+use crate::{RowTally, Rows};
 
 const MIN_SLOT_COUNT: usize = 16;
 
@@ -58,8 +58,15 @@ impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
     }
 
     /// Adds the `rows` with the indexes `new_rows`, which are the first of each absent key. Each other
-    /// row replaces the one with its key, if there is one and that has a greater rank.
-    pub fn merge_rows(&mut self, rows: Rows<&[u64]>, new_rows: &[u32], key_length: usize) {
+    /// row replaces the one with its key, if there is one and that has a greater rank. `tally` follows
+    /// the replacements among the changed rows.
+    pub fn merge_rows(
+        &mut self,
+        rows: Rows<&[u64]>,
+        new_rows: &[u32],
+        key_length: usize,
+        tally: &mut RowTally,
+    ) {
         let stride = rows.stride;
         let get_row = |index: u32| &rows.words[index as usize * stride..][..stride];
         let get_rank = |row: &[u64]| row.last_chunk::<RANK_LENGTH>().copied();
@@ -116,8 +123,14 @@ impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
             if slot != 0 {
                 let least = &mut self.words[get_start(slot)..][..stride];
                 if get_rank(row) < get_rank(least) {
-                    least.copy_from_slice(row);
                     let row_index = slot as u32 as usize - 1;
+                    if row_index >= self.marked_count
+                        || self.replaced_bits[row_index / 64] >> (row_index % 64) & 1 == 1
+                    {
+                        tally.remove_row(least.iter().copied());
+                    }
+                    tally.add_row(row.iter().copied());
+                    least.copy_from_slice(row);
                     if row_index < self.marked_count {
                         self.replaced_bits[row_index / 64] |= 1 << (row_index % 64);
                     }

@@ -22,6 +22,7 @@ pub mod slots;
 mod sorted_rows;
 mod summary;
 mod table;
+mod tally;
 mod terms;
 
 pub use agreed::{AgreedParts, NewValues, WireCodec};
@@ -41,6 +42,7 @@ pub use rows::Rows;
 pub use sample::StateSample;
 pub use summary::CodecSummary;
 pub use table::{KeyTable, TableScratch};
+pub use tally::RowTally;
 pub use terms::{TermCache, TermTables};
 
 /// Returns the mask of the lowest `width` bits, for a `width` in `0..=64`.

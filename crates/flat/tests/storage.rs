@@ -136,6 +136,7 @@ fn each_open_key_keeps_its_row_with_the_least_rank() {
     let random = &mut Rng::with_seed(1);
     for key_count in [3, 50, 5000] {
         let (mut least_rows, mut expected) = (LeastRows::<2>::default(), BTreeMap::new());
+        let mut tally = RowTally::default();
         for batch in 0..40 {
             let (mut words, mut new_rows) = (Vec::new(), Vec::new());
             for index in 0..random.u32(..200) {
@@ -156,7 +157,14 @@ fn each_open_key_keeps_its_row_with_the_least_rank() {
                     *least = std::cmp::min_by_key(*least, row, |row| (row[3], row[4]));
                 }
             }
-            least_rows.merge_rows(Rows::new(&words, 5), &new_rows, 2);
+            tally.add_selected_rows(Rows::new(&words, 5), &new_rows);
+            least_rows.merge_rows(Rows::new(&words, 5), &new_rows, 2, &mut tally);
+            let changed_rows = least_rows.list_changed_rows(5);
+            assert_eq!(tally, RowTally::from_rows(Rows::new(&changed_rows, 5)));
+            if batch % 3 == 0 {
+                least_rows.mark_rows_unchanged(5);
+                tally = RowTally::default();
+            }
         }
         let mut words = least_rows.into_words();
         let rows = words.as_chunks_mut::<5>().0;

@@ -13,7 +13,7 @@ mod preparation;
 use std::borrow::Cow;
 use std::ops::Range;
 
-use fleetcheck_flat::{Codec, CodecSummary, KeyBits, NewValues, RowFormat};
+use fleetcheck_flat::{Codec, CodecSummary, KeyBits, NewValues, RowFormat, RowTally};
 use fleetcheck_liveness::{LeastState, NodeSpace};
 use parking_lot::Mutex;
 
@@ -197,6 +197,9 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     /// Returns the entries of the open level that have been added or changed since [`Self::mark_entries_saved`].
     fn list_unsaved_entries(&self, table: &Self::Table) -> Vec<u64>;
     fn mark_entries_saved(&self, table: &mut Self::Table);
+    /// Returns by how much the tally of the unsaved entries has changed since the last call. The insertions
+    /// accumulate it, so it does not depend on [`Self::list_unsaved_entries`].
+    fn take_insertion_tally(&self, table: &mut Self::Table) -> RowTally;
     /// Returns the closed levels of `table` as one, in a space without a [key form](Self::get_key_form).
     fn list_visited_entries(&self, _table: &Self::Table) -> Vec<u64> {
         unreachable!("flat levels are merged from their blocks")

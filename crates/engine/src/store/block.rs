@@ -257,17 +257,17 @@ pub fn spill_blocks<'a>(
 #[derive(Serialize, Deserialize)]
 pub struct Section<B = Arc<Block>> {
     pub levels: Range<u32>,
-    /// The states of the rows, unless they are candidates.
+    /// The states of the rows, computed before they were encoded.
     pub tally: CountChecksum,
     pub blocks: Vec<B>,
 }
 
 impl Section {
     /// Creates a section that is no level.
-    pub fn from_blocks(blocks: Vec<Arc<Block>>) -> Self {
+    pub fn from_blocks(blocks: Vec<Arc<Block>>, tally: CountChecksum) -> Self {
         Self {
             levels: 0..0,
-            tally: CountChecksum::default(),
+            tally,
             blocks,
         }
     }

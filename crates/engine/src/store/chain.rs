@@ -15,9 +15,10 @@ use super::block::{BlockFile, Section};
 use super::directory::{Importance, RunDirectory};
 use super::run::Run;
 pub use super::run::{RunKind, RunRef};
+use crate::CountChecksum;
 use crate::search::position::Position;
 
-const FORMAT_VERSION: u64 = 2;
+const FORMAT_VERSION: u64 = 3;
 const LEVELS_EXTENSION: &str = ".levels";
 const DELTAS_EXTENSION: &str = ".deltas";
 
@@ -203,10 +204,22 @@ impl Chain {
         (runs.iter().rfind(|run| run.reference.checksum == checksum)).cloned()
     }
 
-    pub(super) fn append_run(&self, kind: RunKind, end: Position, sections: Vec<Arc<Section>>) {
+    pub(super) fn append_run(
+        &self,
+        kind: RunKind,
+        end: Position,
+        sections: Vec<Arc<Section>>,
+        candidate_tally: CountChecksum,
+    ) {
         let state = &mut *self.state.lock();
         let (previous, offset) = state.locate_next_run(kind);
-        let run = Run::new((kind, end), sections, previous, offset, self.seed);
+        let run = Run::new(
+            (kind, end, candidate_tally),
+            sections,
+            previous,
+            offset,
+            self.seed,
+        );
         assert!(
             state.accepts_run(&run.reference),
             "{:?} does not follow {:?}",

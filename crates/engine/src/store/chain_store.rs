@@ -13,6 +13,7 @@ use super::block::Section;
 use super::chain::{Chain, ChainId, RunKind, RunRef};
 use super::copied_run::CopiedRun;
 use super::directory::{Importance, RunDirectory};
+use crate::CountChecksum;
 use crate::search::position::Position;
 
 /// A power loss costs the runs of this time.
@@ -267,9 +268,15 @@ pub struct OwnedChain {
 }
 
 impl OwnedChain {
-    /// Does not wait for the disk.
-    pub fn append_run(&self, kind: RunKind, end: Position, sections: Vec<Arc<Section>>) {
-        self.chain.append_run(kind, end, sections);
+    /// Does not wait for the disk. `candidate_tally` covers all deltas of the open level, with this run.
+    pub fn append_run(
+        &self,
+        kind: RunKind,
+        end: Position,
+        sections: Vec<Arc<Section>>,
+        candidate_tally: CountChecksum,
+    ) {
+        self.chain.append_run(kind, end, sections, candidate_tally);
         if self.store.is_synchronous.load(Relaxed) {
             write_chain(&self.chain);
         }

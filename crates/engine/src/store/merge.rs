@@ -10,8 +10,10 @@ use super::block::{Block, Section};
 use super::encoding::{
     MAX_DELTA_DIVISOR, decode_ranked_rows, encode_ranked_rows, estimate_row_bytes, get_block_length,
 };
-use crate::error::{RoundError, RoundResult};
+use crate::error::{RoundError, RoundResult, ensure};
+use crate::space::flat::checksum_hashes;
 use crate::space::{KeyForm, StateSpace};
+use crate::{CountChecksum, Hook};
 
 /// More sections are merged in several passes. More fit if their blocks are as short as those of deltas.
 const MAX_INCLUDED_COUNT: usize = 8;
@@ -27,6 +29,7 @@ pub struct SectionWriter<'a> {
     block_length: usize,
     blocks: Vec<Arc<Block>>,
     spilled_count: usize,
+    tally: CountChecksum,
 }
 
 impl<'a> SectionWriter<'a> {
@@ -36,6 +39,7 @@ impl<'a> SectionWriter<'a> {
             block_length: get_block_length(space, &storage.budget),
             blocks: Vec::new(),
             spilled_count: 0,
+            tally: CountChecksum::default(),
         }
     }
 
@@ -43,6 +47,7 @@ impl<'a> SectionWriter<'a> {
     pub fn append_rows(&mut self, rows: &RankedRows) -> RoundResult {
         let blocks = encode_ranked_rows(rows, self.block_length, &self.storage.block_memory);
         self.blocks.extend(blocks);
+        self.tally += checksum_hashes(&rows.hash_states());
         let resident = &self.blocks[self.spilled_count..];
         let byte_count: u64 = resident.iter().map(|block| block.header.length).sum();
         if byte_count > self.storage.budget.get_merge_bytes() / 4 {
@@ -53,7 +58,7 @@ impl<'a> SectionWriter<'a> {
     }
 
     pub fn into_section(self) -> Section {
-        Section::from_blocks(self.blocks)
+        Section::from_blocks(self.blocks, self.tally)
     }
 }
 
@@ -124,6 +129,12 @@ impl<'a, S: StateSpace> SectionMerger<'a, S> {
             payload_length: 0,
             ..self.format.clone()
         };
+        let expected: CountChecksum = included.iter().map(|section| section.tally).sum();
+        if (self.space.get_compiled().problem.hooks).contains(Hook::SkipMergedSection)
+            && included.len() > 1
+        {
+            included.pop_front();
+        }
         let sides = [
             (&*included.make_contiguous(), &self.format),
             (excluded, &key_format),
@@ -142,10 +153,17 @@ impl<'a, S: StateSpace> SectionMerger<'a, S> {
             window_length,
             streams,
         );
-        while let Some(window) = merger.merge_window()? {
+        let mut merged = CountChecksum::default();
+        while let Some(window) =
+            merger.merge_window(|rows| merged += checksum_hashes(&rows.hash_states()))?
+        {
             self.space.get_compiled().check_abort()?;
             visit(&window)?;
         }
+        ensure!(
+            merged == expected,
+            "ledger imbalance: a merge has read {merged:?}, but its sections hold {expected:?}"
+        );
         Ok(())
     }
 

@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::block::{Block, BlockFile, BlockHeader, Section};
 use super::directory::Importance;
+use crate::CountChecksum;
 use crate::search::position::Position;
 
 const PREFIX_LENGTH: u64 = 16;
@@ -39,6 +40,7 @@ struct RunHeader {
     previous: u64,
     kind: RunKind,
     end: Position,
+    candidate_tally: CountChecksum,
     sections: Vec<Section<BlockHeader>>,
 }
 
@@ -46,6 +48,8 @@ pub struct Run {
     pub reference: RunRef,
     /// Of the run in its file.
     pub offset: u64,
+    /// The sum of the tallies of all candidates that the owner had encoded for the open level at `reference.end`.
+    pub candidate_tally: CountChecksum,
     pub sections: Vec<Arc<Section>>,
     /// Everything before the first block.
     header_bytes: Box<[u8]>,
@@ -54,7 +58,7 @@ pub struct Run {
 impl Run {
     /// `seed` identifies the chain.
     pub fn new(
-        (kind, end): (RunKind, Position),
+        (kind, end, candidate_tally): (RunKind, Position, CountChecksum),
         sections: Vec<Arc<Section>>,
         previous: u64,
         offset: u64,
@@ -69,6 +73,7 @@ impl Run {
             previous,
             kind,
             end,
+            candidate_tally,
             sections: sections.iter().map(describe_section).collect(),
         };
         let header = postcard::to_stdvec(&header).expect("a header is serializable");
@@ -86,6 +91,7 @@ impl Run {
                 byte_count: header_bytes.len() as u64 + block_bytes,
             },
             offset,
+            candidate_tally,
             sections,
             header_bytes: header_bytes.into(),
         }
@@ -116,7 +122,7 @@ impl Run {
                 blocks: blocks.collect::<io::Result<_>>()?,
             }));
         }
-        let description = (header.kind, header.end);
+        let description = (header.kind, header.end, header.candidate_tally);
         Ok(Self::new(
             description,
             sections,

@@ -6,6 +6,7 @@
 mod audit_tests;
 mod copy_tests;
 mod deep_tests;
+mod delta_tests;
 mod disk_tests;
 mod distribution_tests;
 mod flat_tests;

@@ -333,8 +333,12 @@ impl<I: Iterator<Item: SortedBlock<Error = E>>, E> Merger<I> {
         }
     }
 
-    /// Returns `None` after the last window. A window may be empty.
-    pub fn merge_window(&mut self) -> Result<Option<RankedRows>, E> {
+    /// Returns `None` after the last window. A window may be empty. `visit_inputs` gets the included rows
+    /// that it consumes, with their duplicates and in any order.
+    pub fn merge_window(
+        &mut self,
+        visit_inputs: impl FnOnce(&RankedRows),
+    ) -> Result<Option<RankedRows>, E> {
         for input in &mut self.included {
             input.load_rows(self.min_loaded_count, &self.format)?;
         }
@@ -356,6 +360,7 @@ impl<I: Iterator<Item: SortedBlock<Error = E>>, E> Merger<I> {
         };
         let row_counts = Vec::from_iter(slices.iter().map(|slices| count_rows(slices)));
         let mut window = RankedRows::concatenate(&slices.concat(), &self.format);
+        visit_inputs(&window);
         match row_counts.iter().filter(|&&count| count > 0).count() {
             0 => return Ok(None),
             1 => {}

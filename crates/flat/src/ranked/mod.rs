@@ -17,6 +17,7 @@ pub use block::BlockCodec;
 pub use merge::{BlockBounds, Merger, SortedBlock};
 
 use crate::codec::split_at_words;
+use crate::hash::{add_linear_hashes, compute_linear_hash, create_word_keys, scramble_linear_hash};
 use crate::{Codec, Rows, create_mask, get_width};
 
 /// A state with more words is unlikely to fit into a short key, unless each word is ranked.
@@ -170,6 +171,33 @@ impl RankedRows {
 
     pub fn get_row_count(&self) -> usize {
         self.keys[0].len()
+    }
+
+    /// Returns what [`Codec::hash_keys`] gives for the states of the rows.
+    pub fn hash_states(&self) -> Vec<u64> {
+        let word_keys = create_word_keys(self.format.word_count);
+        let mut hashes = vec![0; self.get_row_count()];
+        for column in &self.columns {
+            let keys = &word_keys[column.get_words()];
+            let pairs = (column.iterate_codes((self, 0..hashes.len()))).zip(&mut hashes);
+            if column.is_ranked {
+                let values = column.values.chunks_exact(keys.len());
+                let terms = Vec::from_iter(values.map(|value| {
+                    compute_linear_hash(value.iter().rev().copied().zip(keys.iter().copied()))
+                }));
+                pairs.for_each(|(code, hash)| {
+                    *hash = add_linear_hashes(*hash, terms[code as usize])
+                });
+            } else if column.width > 0 {
+                let shift = column.bits.start % 64;
+                for (code, hash) in pairs {
+                    let term = compute_linear_hash([(code << shift, keys[0])].into_iter());
+                    *hash = add_linear_hashes(*hash, term);
+                }
+            }
+        }
+        (hashes.iter_mut()).for_each(|hash| *hash = scramble_linear_hash(*hash));
+        hashes
     }
 
     /// Returns for each word of a key the bits that its columns take.

@@ -152,8 +152,11 @@ fn a_merge_of_blocks_of_any_codecs_equals_that_of_maps() {
         });
         let window_length = random.usize(4..500);
         let mut merger = Merger::new(format.clone(), rank_length, window_length, streams);
-        let mut actual = Vec::new();
-        while let Some(window) = merger.merge_window().unwrap() {
+        let (mut actual, mut input_hashes) = (Vec::new(), Vec::new());
+        while let Some(window) = merger
+            .merge_window(|rows| input_hashes.extend(rows.hash_states()))
+            .unwrap()
+        {
             append_states(&window, &format, &mut actual);
             window_count += 1;
             assert!(window.get_row_count() <= window_length, "seed {seed}");
@@ -168,6 +171,21 @@ fn a_merge_of_blocks_of_any_codecs_equals_that_of_maps() {
                 assert!(actual.ends_with(&decoded), "seed {seed}");
             }
         }
+        let states = Vec::from_iter(
+            references[0]
+                .iter()
+                .flat_map(Reference::values)
+                .flatten()
+                .copied(),
+        );
+        let mut expected_hashes = Vec::new();
+        Codec::new(&[], word_count).hash_keys(
+            Rows::new(&states, word_count + payload_length),
+            &mut expected_hashes,
+        );
+        input_hashes.sort_unstable();
+        expected_hashes.sort_unstable();
+        assert_eq!(input_hashes, expected_hashes, "seed {seed}");
         assert_eq!(
             actual,
             Vec::from_iter(expected.into_values().flatten()),

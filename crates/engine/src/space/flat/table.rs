@@ -1,6 +1,6 @@
 //! The visited set of one shard, and its open level.
 
-use fleetcheck_flat::{KeyTable, LeastRows, Rows, TableScratch, pack_rows, unpack_rows};
+use fleetcheck_flat::{KeyTable, LeastRows, RowTally, Rows, TableScratch, pack_rows, unpack_rows};
 
 use super::codecs::Codecs;
 use super::converter::Converter;
@@ -14,6 +14,8 @@ pub struct StateTable {
     pub codec_index: usize,
     pub keys: KeyTable,
     open_level: OpenLevel,
+    /// See [`StateSpace::take_insertion_tally`](crate::space::StateSpace::take_insertion_tally).
+    pub insertion_tally: RowTally,
 }
 
 #[derive(Default)]
@@ -34,6 +36,7 @@ impl StateTable {
             codec_index: codecs.get_current_index(),
             keys: KeyTable::new(widths, capacity),
             open_level: OpenLevel::default(),
+            insertion_tally: RowTally::default(),
         }
     }
 
@@ -91,7 +94,12 @@ impl StateTable {
         new_rows: &[u32],
         key_length: usize,
     ) {
-        (self.open_level.least_entries).merge_rows(entries, new_rows, key_length);
+        (self.open_level.least_entries).merge_rows(
+            entries,
+            new_rows,
+            key_length,
+            &mut self.insertion_tally,
+        );
     }
 
     /// Returns the entries of the open level, which have `stride` words, that are new or changed since they were saved.

@@ -309,6 +309,10 @@ impl StateSpace for LayeredSpace {
         table.mark_entries_saved();
     }
 
+    fn take_insertion_tally(&self, table: &mut CoreTable) -> fleetcheck_flat::RowTally {
+        std::mem::take(&mut table.insertion_tally)
+    }
+
     fn list_visited_entries(&self, table: &CoreTable) -> Vec<u64> {
         let entries = table.get_entries().chunks_exact(self.get_entry_length());
         let entries = entries.filter(|entry| !split_entry(entry).1.is_empty());

@@ -1,5 +1,6 @@
 //! The visited set of one shard of the layered space: a set for each core.
 
+use fleetcheck_flat::RowTally;
 use fleetcheck_sets::{SetContext, SetId, SetResult};
 use hashbrown::HashTable;
 
@@ -45,6 +46,8 @@ pub struct CoreTable {
     closed_count: usize,
     /// For each core, whether its arrivals have changed since they were saved.
     is_unsaved: Vec<bool>,
+    /// See [`StateSpace::take_insertion_tally`](crate::space::StateSpace::take_insertion_tally).
+    pub insertion_tally: RowTally,
 }
 
 impl CoreTable {
@@ -56,6 +59,7 @@ impl CoreTable {
             open_indexes: Vec::new(),
             closed_count: 0,
             is_unsaved: Vec::new(),
+            insertion_tally: RowTally::default(),
         }
     }
 
@@ -122,13 +126,29 @@ impl CoreTable {
             }
             if arrivals.is_empty() {
                 self.open_indexes.push(index);
-                self.store_sets(index, [visited, set]);
+                self.replace_arrivals(index, set);
             } else {
-                self.store_sets(index, [visited, sets.unite(arrivals, set)?]);
+                self.replace_arrivals(index, sets.unite(arrivals, set)?);
             }
-            self.is_unsaved[index as usize] |= self.get_sets(index)[1] != arrivals;
         }
         Ok(())
+    }
+
+    /// Makes `arrivals` those of the open core `index`, which is unsaved if that changes them.
+    #[inline]
+    fn replace_arrivals(&mut self, index: u32, arrivals: SetId) {
+        let ([visited, previous], mut tally) = (self.get_sets(index), self.insertion_tally);
+        if arrivals == previous {
+            return;
+        }
+        let iterate_entry =
+            |set: SetId| (self.get_core(index).iter().copied()).chain([set.to_bits().into()]);
+        if self.is_unsaved[index as usize] && !previous.is_empty() {
+            tally.remove_row(iterate_entry(previous));
+        }
+        tally.add_row(iterate_entry(arrivals));
+        (self.insertion_tally, self.is_unsaved[index as usize]) = (tally, true);
+        self.store_sets(index, [visited, arrivals]);
     }
 
     /// Returns each core whose arrivals have changed, with all of them.
@@ -154,7 +174,10 @@ impl CoreTable {
         if union != visited {
             union = sets.close_set(self.get_core(index), union)?;
         }
-        self.store_sets(index, [visited, union]);
+        match self.is_unsaved[index as usize] {
+            true => self.replace_arrivals(index, union),
+            false => self.store_sets(index, [visited, union]),
+        }
         self.closed_count += 1;
         Ok(true)
     }

@@ -29,7 +29,7 @@ fn append_run(chain: &OwnedChain, level_count: u32, fraction: u32, contents: &[u
     };
     let kind = [RunKind::Delta, RunKind::Levels][usize::from(fraction == 0)];
     let end = Position::new(level_count, fraction, 1);
-    chain.append_run(kind, end, vec![Arc::new(section)]);
+    chain.append_run(kind, end, vec![Arc::new(section)], Default::default());
 }
 
 fn append_example_runs(chain: &OwnedChain) {

@@ -68,6 +68,7 @@ impl Member {
             kind,
             Position::new(level_count, fraction, 1),
             vec![Arc::new(section)],
+            Default::default(),
         );
     }
 

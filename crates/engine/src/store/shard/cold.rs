@@ -9,6 +9,7 @@ use crate::CountChecksum;
 use crate::error::{RoundResult, ensure};
 use crate::search::levels::Level;
 use crate::search::report::AuditReport;
+use crate::space::flat::checksum_hashes;
 use crate::space::{KeyForm, StateSpace};
 use crate::store::block::Section;
 use crate::store::encoding::decode_entries;
@@ -82,6 +83,8 @@ impl<S: StateSpace> Shard<S> {
         self.encode_candidates(context)?;
         self.reset_table();
         let result = self.insert_sections(context);
+        // The sections hold all that was inserted.
+        self.take_unsaved_tally();
         result.inspect_err(|_| self.reset_table())?;
         self.is_warm = true;
         self.account_memory();
@@ -116,9 +119,11 @@ impl<S: StateSpace> Shard<S> {
             self.history.get_total()
         );
         self.closed_table_count = space.count_table_entries(&self.table);
+        let mut decoded = CountChecksum::default();
         for block in self.candidates.iter().flat_map(|section| &section.blocks) {
             space.get_compiled().check_abort()?;
             decode_entries((&*space, context), block, true, &mut entries)?;
+            decoded += space.checksum_entries(context, &entries)?;
             if let Some(archive) = &self.archive
                 && let Some(new_entries) =
                     archive.select_new_entries((&*space, context), &entries)?
@@ -128,6 +133,11 @@ impl<S: StateSpace> Shard<S> {
             space.insert_entries(context, &mut self.table, &entries)?;
             self.has_open_entries = true;
         }
+        ensure!(
+            decoded == self.candidate_tally,
+            "ledger imbalance: the deltas of a shard hold {decoded:?}, but it has encoded {:?}",
+            self.candidate_tally
+        );
         space.mark_entries_saved(&mut self.table);
         Ok(())
     }
@@ -155,15 +165,13 @@ impl<S: StateSpace> Shard<S> {
         }
         let (mut writer, mut entries) = (SectionWriter::new(space, storage), Vec::new());
         create_merger().visit_difference(&self.candidates, &excluded, |rows| {
-            let start = entries.len();
-            rows.append_keys(form.codec, form.payload_length, &mut entries);
-            closed.count_checksum += space.checksum_entries(context, &entries[start..])?;
-            closed.entry_count += rows.get_row_count() as u64;
-            if !self.is_sole {
-                entries.clear();
+            if self.is_sole {
+                rows.append_keys(form.codec, form.payload_length, &mut entries);
             }
             writer.append_rows(rows)
         })?;
+        let section = writer.into_section();
+        (closed.count_checksum, closed.entry_count) = (section.tally, section.count_rows());
         let count_bytes = |sections: &[Arc<Section>]| {
             (sections
                 .iter()
@@ -183,8 +191,7 @@ impl<S: StateSpace> Shard<S> {
         if closed.entry_count > 0 {
             self.history.push_section(Arc::new(Section {
                 levels: level..level + 1,
-                tally: closed.count_checksum,
-                ..writer.into_section()
+                ..section
             }));
             self.is_warm = false;
         }
@@ -195,16 +202,14 @@ impl<S: StateSpace> Shard<S> {
     pub(super) fn audit_sections(&mut self, context: &mut S::Context) -> RoundResult<AuditReport> {
         self.reset_table();
         self.encode_levels(context, self.level_count)?;
-        let (space, mut audit, mut entries) = (&*self.space, AuditReport::default(), Vec::new());
+        let (space, mut audit) = (&*self.space, AuditReport::default());
         let (form, sections) = (
             get_key_form(space),
             self.summaries.list_sections(&self.history),
         );
         let merger = SectionMerger::new(space, &self.storage, form).without_payloads();
         merger.visit_difference(&sections, &[], |rows| {
-            entries.clear();
-            rows.append_keys(form.codec, form.payload_length, &mut entries);
-            audit.stored += space.checksum_entries(context, &entries)?;
+            audit.stored += checksum_hashes(&rows.hash_states());
             Ok(())
         })?;
         Ok(audit)

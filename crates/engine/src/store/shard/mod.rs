@@ -10,6 +10,8 @@ mod saving;
 use std::ops::Range;
 use std::sync::Arc;
 
+use fleetcheck_flat::RowTally;
+
 use super::Storage;
 use super::archive::Archive;
 use super::block::Section;
@@ -20,12 +22,12 @@ use super::history::History;
 use super::inbox::{Channel, Inbox};
 use super::memory::{MemoryAccount, Workspace};
 use super::summaries::Summaries;
-use crate::Hook;
-use crate::error::RoundResult;
+use crate::error::{RoundResult, ensure};
 use crate::search::levels::Level;
 use crate::search::position::{Position, WHOLE, select_rows};
 use crate::search::report::AuditReport;
 use crate::space::StateSpace;
+use crate::{CountChecksum, Hook};
 
 /// A visited set is copied when it grows, and its new level is unpacked and sorted.
 const WORKSPACE_FACTOR: u64 = 3;
@@ -47,6 +49,10 @@ pub struct Shard<S: StateSpace> {
     inserted_count: u64,
     /// With the unsaved entries of `table`, these are all candidates of the open level.
     candidates: Vec<Arc<Section>>,
+    /// What `candidates` must hold. Each delta records it, so it passes to the next owner.
+    candidate_tally: CountChecksum,
+    /// With the insertion tally of `table`, this covers the inserted entries that `candidates` lack.
+    unsaved_tally: RowTally,
     /// The first `candidates`, which the deltas of the chain hold.
     saved_candidate_count: usize,
     pub history: History,
@@ -76,6 +82,8 @@ impl<S: StateSpace> Shard<S> {
             has_open_entries: false,
             inserted_count: 0,
             candidates: Vec::new(),
+            candidate_tally: CountChecksum::default(),
+            unsaved_tally: RowTally::default(),
             saved_candidate_count: 0,
             history: History::new(&**space),
             evicted_section_count: 0,
@@ -95,8 +103,14 @@ impl<S: StateSpace> Shard<S> {
     /// Forgets everything that the chain does not hold.
     fn adopt_chain(&mut self) {
         self.history = History::new(&*self.space);
-        (self.candidates, self.summaries, self.inserted_count) = Default::default();
-        for run in self.chain.chain.list_runs() {
+        (self.summaries, self.inserted_count) = Default::default();
+        self.clear_candidates();
+        let runs = self.chain.chain.list_runs();
+        self.candidate_tally = runs
+            .last()
+            .map(|run| run.candidate_tally)
+            .unwrap_or_default();
+        for run in runs {
             let sections = run.sections.iter().cloned();
             match run.reference.kind {
                 RunKind::Levels => sections.for_each(|it| self.history.push_section(it)),
@@ -110,8 +124,25 @@ impl<S: StateSpace> Shard<S> {
         self.reset_table();
     }
 
-    /// Empties the visited set. Its unsaved entries are lost.
+    /// Returns the tally of the entries that were inserted since the last call, and still belong to the open level.
+    fn take_unsaved_tally(&mut self) -> RowTally {
+        self.unsaved_tally += self.space.take_insertion_tally(&mut self.table);
+        std::mem::take(&mut self.unsaved_tally)
+    }
+
+    /// Forgets the encoded candidates and the tallies of the open level.
+    fn clear_candidates(&mut self) {
+        (
+            self.candidates,
+            self.candidate_tally,
+            self.saved_candidate_count,
+        ) = Default::default();
+        self.take_unsaved_tally();
+    }
+
+    /// Empties the visited set. Its unsaved entries are lost, but their tally stays.
     fn reset_table(&mut self) {
+        self.unsaved_tally = self.take_unsaved_tally();
         self.table = self.space.create_table();
         (self.closed_table_count, self.has_open_entries) = (0, false);
         self.is_warm = self.history.get_entry_count() == 0 && self.candidates.is_empty();
@@ -229,17 +260,26 @@ impl<S: StateSpace> Shard<S> {
         level: u32,
         is_complete: bool,
     ) -> RoundResult<(Level, Vec<u64>)> {
+        let stored: CountChecksum = self.candidates.iter().map(|section| section.tally).sum();
+        ensure!(
+            stored == self.candidate_tally,
+            "ledger imbalance: the deltas of level {level} hold {stored:?}, but their shard has encoded {:?}",
+            self.candidate_tally
+        );
         // A flat level that was closed before has no state of an earlier one.
         let is_disjoint = is_complete && self.space.get_key_form().is_some();
         if !is_disjoint {
             self.warm_if_profitable(context)?;
         }
         let closed = match self.is_warm || is_disjoint && self.candidates.is_empty() {
-            _ if !self.has_open_entries && self.candidates.is_empty() => Default::default(),
+            _ if !self.has_open_entries && self.candidates.is_empty() => {
+                self.check_unsaved_entries(&[])?;
+                Default::default()
+            }
             true => self.close_table_level(context, level, is_complete)?,
             false => self.close_cold_level(context, level, is_disjoint)?,
         };
-        (self.candidates, self.saved_candidate_count) = Default::default();
+        self.clear_candidates();
         self.level_count = level + 1;
         // A level of committed candidates needs no further check.
         let is_committed = self.position == Position::new(level, WHOLE, 0);
@@ -261,6 +301,7 @@ impl<S: StateSpace> Shard<S> {
             // Only the saved candidates remain.
             let saved = self.chain.chain.get_position();
             self.position = saved.max(Position::from_level_count(self.position.level_count));
+            self.take_unsaved_tally();
             self.reset_table();
             return result.map(|_| unreachable!("it is an error"));
         };
@@ -294,7 +335,7 @@ impl<S: StateSpace> Shard<S> {
 
     pub fn discard_open_level(&mut self, context: &mut S::Context) {
         self.position = Position::from_level_count(self.position.level_count);
-        (self.candidates, self.saved_candidate_count) = Default::default();
+        self.clear_candidates();
         self.chain.chain.remove_deltas();
         if !self.is_warm {
             self.reset_table();

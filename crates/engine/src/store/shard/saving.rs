@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use fleetcheck_flat::{RowTally, Rows};
 use fleetcheck_model::memory_shares;
 
 use super::Shard;
-use crate::error::RoundResult;
+use crate::error::{RoundResult, ensure};
 use crate::search::position::Position;
 use crate::space::StateSpace;
 use crate::store::archive::{Archive, MIN_ARCHIVED_LEVEL};
@@ -15,6 +16,7 @@ use crate::store::directory::Importance;
 use crate::store::encoding::{encode_blocks, get_block_length, get_delta_block_length};
 use crate::store::memory::{Pressure, Workspace, describe_write_error};
 use crate::store::summaries::Summaries;
+use crate::{CountChecksum, Hook};
 
 /// The index of a smaller section would take much of the memory that it frees.
 const MIN_EVICTED_BYTES: u64 = 16 << 10;
@@ -44,17 +46,35 @@ impl<S: StateSpace> Shard<S> {
     fn encode_section(&self, context: &mut S::Context, entries: &[u64]) -> RoundResult<Section> {
         let (space, block_memory) = (&*self.space, &self.storage.block_memory);
         let block_length = get_delta_block_length(space, &self.storage.budget);
+        let tally = space.checksum_entries(context, entries)?;
+        let is_faulty = (space.get_compiled().problem.hooks).contains(Hook::OmitEncodedEntry);
+        let entries = &entries[usize::from(is_faulty) * space.get_entry_length()..];
         let (blocks, _) = encode_blocks((space, context), entries, block_length, block_memory)?;
-        Ok(Section::from_blocks(blocks))
+        Ok(Section::from_blocks(blocks, tally))
+    }
+
+    /// Checks that `entries` are what the insertions have added or changed since the last encoded candidates.
+    pub(super) fn check_unsaved_entries(&mut self, entries: &[u64]) -> RoundResult {
+        self.unsaved_tally = self.take_unsaved_tally();
+        let listed = RowTally::from_rows(Rows::new(entries, self.space.get_entry_length()));
+        ensure!(
+            listed == self.unsaved_tally,
+            "ledger imbalance: a visited set lists {listed:?} as unsaved, but its insertions add up to {:?}",
+            self.unsaved_tally
+        );
+        Ok(())
     }
 
     /// Adds the unsaved entries of the visited set to the candidates.
     pub(super) fn encode_candidates(&mut self, context: &mut S::Context) -> RoundResult {
         let entries = self.space.list_unsaved_entries(&self.table);
+        self.check_unsaved_entries(&entries)?;
         if !entries.is_empty() {
             let section = self.encode_section(context, &entries)?;
+            self.candidate_tally += section.tally;
             self.candidates.push(Arc::new(section));
             self.space.mark_entries_saved(&mut self.table);
+            self.take_unsaved_tally();
         }
         Ok(())
     }
@@ -78,7 +98,12 @@ impl<S: StateSpace> Shard<S> {
         if level_count > saved_count {
             let sections = self.history.iterate_sections(start).take(end - start);
             let end = Position::from_level_count(level_count);
-            (self.chain).append_run(RunKind::Levels, end, sections.cloned().collect());
+            (self.chain).append_run(
+                RunKind::Levels,
+                end,
+                sections.cloned().collect(),
+                CountChecksum::default(),
+            );
         }
         Ok(())
     }
@@ -90,7 +115,15 @@ impl<S: StateSpace> Shard<S> {
             &self.candidates[self.saved_candidate_count..],
         );
         if saved.level_count == self.level_count && (saved < self.position || !unsaved.is_empty()) {
-            (self.chain).append_run(RunKind::Delta, self.position, unsaved.to_vec());
+            let is_faulty =
+                (self.space.get_compiled().problem.hooks).contains(Hook::OmitSavedDeltas);
+            let sections = if is_faulty { &[] } else { unsaved }.to_vec();
+            (self.chain).append_run(
+                RunKind::Delta,
+                self.position,
+                sections,
+                self.candidate_tally,
+            );
             self.saved_candidate_count = self.candidates.len();
         }
     }

@@ -109,6 +109,10 @@ pub fn install_shard<S: StateSpace>(
 ) -> RoundResult {
     let (mut states, mut inbox) = (shard.states.lock(), shard.inbox.lock());
     while let Some(channel @ Channel::Transfers(level)) = inbox.get_first_channel() {
+        // After an abort, the entries would otherwise stay as candidates of an earlier, empty level.
+        if states.get_level_count() < level {
+            states.close_level(context, level - 1, true)?;
+        }
         states.insert_inbox(context, &mut inbox, channel)?;
         router.received.count += states.take_inserted_count();
         states.close_level(context, level, true)?;

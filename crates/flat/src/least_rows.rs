@@ -3,25 +3,107 @@
 use std::borrow::Cow;
 
 use fleetcheck_model::iterate_bits;
+use wide::u32x8;
 
+use crate::byte_rows::ByteRows;
 use crate::hash::hash_words;
 use crate::processor::prefetch_element;
-use crate::slots::{HASH_MASK, find_slot, get_home, reserve_slots};
-use crate::{RowTally, Rows};
+use crate::{RowTally, Rows, create_mask, get_width};
 
-const MIN_SLOT_COUNT: usize = 16;
+const BUCKET_LENGTH: usize = 8;
+/// The mean number of rows per bucket, at most and after the index has grown.
+const MAX_BUCKET_LOAD: usize = 6;
+const MIN_BUCKET_LOAD: usize = 3;
+/// So many rows are prefetched together when they enter the index.
+const INDEXING_BATCH_LENGTH: usize = 128;
+
+/// A hash table of the indexes of rows. A row whose bucket is full goes to the next one.
+#[derive(Default)]
+struct RowIndex {
+    /// A slot is 0, or has 1 plus an index under `index_mask`, and bits of the hash above it. A bucket fills from its start.
+    buckets: Vec<u32x8>,
+    index_mask: u32,
+    row_count: usize,
+}
+
+impl RowIndex {
+    fn new(row_count: usize) -> Self {
+        let bucket_count = row_count.div_ceil(MIN_BUCKET_LOAD);
+        let width = get_width((MAX_BUCKET_LOAD * bucket_count) as u64);
+        assert!(
+            row_count < u32::MAX as usize,
+            "a shard has {row_count} new states in one level; the limit is 2^32"
+        );
+        Self {
+            buckets: bytemuck::zeroed_vec(bucket_count),
+            index_mask: create_mask(width) as u32,
+            row_count: 0,
+        }
+    }
+
+    fn get_capacity(&self) -> usize {
+        (MAX_BUCKET_LOAD * self.buckets.len()).min(self.index_mask as usize)
+    }
+
+    #[inline(always)]
+    fn get_home(&self, hash: u64) -> usize {
+        (((hash >> 32) * self.buckets.len() as u64) >> 32) as usize
+    }
+
+    #[inline(always)]
+    fn get_next_bucket(&self, bucket: usize) -> usize {
+        (bucket + 1) * usize::from(bucket + 1 < self.buckets.len())
+    }
+
+    #[inline(always)]
+    fn push_row(&mut self, hash: u64) {
+        let mut bucket = self.get_home(hash);
+        while self.buckets[bucket].as_array()[BUCKET_LENGTH - 1] != 0 {
+            bucket = self.get_next_bucket(bucket);
+        }
+        let free_slots = self.buckets[bucket].simd_eq(u32x8::ZERO).to_bitmask();
+        self.row_count += 1;
+        self.buckets[bucket].as_mut_array()[free_slots.trailing_zeros() as usize] =
+            hash as u32 & !self.index_mask | self.row_count as u32;
+    }
+
+    /// Calls `visit` on the index of each row that may have `hash`.
+    #[inline(always)]
+    fn visit_matches(&self, hash: u64, mut visit: impl FnMut(usize)) {
+        let (mut bucket, tag_mask) = (self.get_home(hash), u32x8::splat(!self.index_mask));
+        loop {
+            let slots = self.buckets[bucket];
+            let is_match = ((slots ^ u32x8::splat(hash as u32)) & tag_mask).simd_eq(u32x8::ZERO);
+            let free_slots = slots.simd_eq(u32x8::ZERO).to_bitmask();
+            for position in iterate_bits((is_match.to_bitmask() & !free_slots).into()) {
+                visit((slots.as_array()[position] & self.index_mask) as usize - 1);
+            }
+            if free_slots != 0 {
+                return;
+            }
+            bucket = self.get_next_bucket(bucket);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct LeastRowScratch {
+    used_bits: Vec<u64>,
+    is_new: Vec<bool>,
+    /// Rows of a batch, each with the hash of its key.
+    hashes: Vec<(u32, u64)>,
+    /// Rows of a batch, each with a stored row that may have its key.
+    matches: Vec<(u32, u32)>,
+}
 
 /// A key is the start of a row. Its *rank* is its last `RANK_LENGTH` words.
 #[derive(Default)]
 pub struct LeastRows<const RANK_LENGTH: usize> {
-    words: Vec<u64>,
-    /// At most half are used. Rows are added only once a batch is out of order.
-    slots: Vec<u64>,
-    indexed_count: usize,
+    rows: ByteRows,
+    /// Rows enter it only once a batch is out of order.
+    index: RowIndex,
     /// No row has a greater rank.
     max_rank: Option<[u64; RANK_LENGTH]>,
-    /// The index and the hash of each row of a batch that is in use.
-    candidates: Vec<(u32, u64)>,
     /// The rows at the last call of `mark_rows_unchanged`, and a bit for each that was replaced since.
     marked_count: usize,
     replaced_bits: Vec<u64>,
@@ -29,31 +111,36 @@ pub struct LeastRows<const RANK_LENGTH: usize> {
 
 impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
     pub fn get_used_bytes(&self) -> usize {
-        8 * (self.words.capacity() + self.slots.len() + self.replaced_bits.len())
-            + size_of::<(u32, u64)>() * self.candidates.capacity()
+        self.rows.get_used_bytes()
+            + size_of_val(&self.index.buckets[..])
+            + size_of_val(&self.replaced_bits[..])
     }
 
     pub fn is_empty(&self) -> bool {
-        self.words.is_empty()
+        self.rows.get_row_count() == 0
     }
 
-    pub fn into_words(self) -> Vec<u64> {
-        self.words
+    /// Returns all rows, which have `stride` words.
+    pub fn into_words(self, stride: usize) -> Vec<u64> {
+        drop(self.index);
+        let mut words = Vec::with_capacity(self.rows.get_row_count() * stride);
+        (self.rows).drain_rows(|rows| words.extend_from_slice(rows.words));
+        words
     }
 
-    /// Returns the rows of `stride` words that were added or replaced since [`Self::mark_rows_unchanged`].
-    pub fn list_changed_rows(&self, stride: usize) -> Vec<u64> {
-        let mut rows = self.words[self.marked_count * stride..].to_vec();
-        for (word_index, &bits) in self.replaced_bits.iter().enumerate() {
-            for bit in iterate_bits(bits) {
-                rows.extend_from_slice(&self.words[(64 * word_index + bit) * stride..][..stride]);
-            }
-        }
-        rows
+    /// Returns the rows that were added or replaced since [`Self::mark_rows_unchanged`].
+    pub fn list_changed_rows(&self) -> Vec<u64> {
+        let replaced = (self.replaced_bits.iter().enumerate())
+            .flat_map(|(word, &bits)| iterate_bits(bits).map(move |bit| 64 * word + bit));
+        let indexes =
+            (self.marked_count..self.rows.get_row_count()).chain(Vec::from_iter(replaced));
+        let mut words = Vec::new();
+        self.rows.read_rows(indexes, &mut words);
+        words
     }
 
-    pub fn mark_rows_unchanged(&mut self, stride: usize) {
-        self.marked_count = self.words.len() / stride;
+    pub fn mark_rows_unchanged(&mut self) {
+        self.marked_count = self.rows.get_row_count();
         self.replaced_bits = vec![0; self.marked_count.div_ceil(64)];
     }
 
@@ -66,11 +153,11 @@ impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
         new_rows: &[u32],
         key_length: usize,
         tally: &mut RowTally,
+        scratch: &mut LeastRowScratch,
     ) {
         let stride = rows.stride;
         let get_row = |index: u32| &rows.words[index as usize * stride..][..stride];
         let get_rank = |row: &[u64]| row.last_chunk::<RANK_LENGTH>().copied();
-        let hash_row = |index, row: &[u64]| (index, hash_words(row[..key_length].iter().copied()));
         let ranks = rows.words.chunks_exact(stride).map(get_rank);
         let is_ordered = [self.max_rank].into_iter().chain(ranks).is_sorted();
         // Rows that stay in order keep their successors in order.
@@ -78,72 +165,90 @@ impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
         if is_ordered && !new_rows.is_sorted() {
             new_rows.to_mut().sort_unstable();
         }
-        rows.gather_rows(&new_rows, &mut self.words);
-        let new_ranks = new_rows.iter().map(|&index| get_rank(get_row(index)));
-        self.max_rank = new_ranks.fold(self.max_rank, Ord::max);
-        if is_ordered {
+        self.rows.reserve_columns(rows, &mut scratch.used_bits);
+        for &index in &*new_rows {
+            self.rows.push_row(get_row(index));
+            self.max_rank = self.max_rank.max(get_rank(get_row(index)));
+        }
+        if is_ordered || self.is_empty() {
             return;
         }
-        let (words, first_index) = (std::mem::take(&mut self.words), self.indexed_count);
-        self.indexed_count = words.len() / stride;
-        reserve_slots(
-            &mut self.slots,
-            (2 * self.indexed_count).max(MIN_SLOT_COUNT),
-        );
-        let mut numbers = first_index as u32 + 1..;
-        for batch in Rows::new(&words[first_index * stride..], stride).split_batches(1) {
-            let rows = batch.words.chunks_exact(stride).zip(&mut numbers);
-            self.select_candidates(rows.map(|(row, number)| hash_row(number, row)));
-            for &(number, hash) in &self.candidates {
-                let position = find_slot(&self.slots, hash, |_| false);
-                self.slots[position] = hash & HASH_MASK | u64::from(number);
-            }
+        self.update_index(key_length, &mut scratch.hashes);
+        let LeastRowScratch {
+            is_new,
+            hashes,
+            matches,
+            ..
+        } = scratch;
+        is_new.clear();
+        is_new.resize(rows.get_row_count(), false);
+        (new_rows.iter()).for_each(|&index| is_new[index as usize] = true);
+        hashes.resize(is_new.len(), (0, 0));
+        let mut count = 0;
+        for (&is_new, index) in is_new.iter().zip(0..) {
+            hashes[count].0 = index;
+            count += usize::from(!is_new);
         }
-        self.words = words;
-        let (max_rank, indexes) = (self.max_rank, 0..rows.get_row_count() as u32);
-        let indexes = indexes.filter(|&index| get_rank(get_row(index)) < max_rank);
-        self.select_candidates(indexes.map(|index| hash_row(index, get_row(index))));
-        let get_start = |slot: u64| (slot as u32 as usize - 1) * stride;
-        self.candidates.retain(|&(_, hash)| {
-            let slot = self.slots[find_slot(&self.slots, hash, |_| true)];
-            if slot != 0 {
-                prefetch_element(&self.words, get_start(slot));
-                prefetch_element(&self.words, get_start(slot) + stride - 1);
-            }
-            slot != 0
-        });
-        for &(index, hash) in &self.candidates {
-            let row = get_row(index);
-            let has_key = |slot| {
-                self.words[get_start(slot)..][..key_length]
-                    .iter()
-                    .eq(&row[..key_length])
-            };
-            let slot = self.slots[find_slot(&self.slots, hash, has_key)];
-            if slot != 0 {
-                let least = &mut self.words[get_start(slot)..][..stride];
-                if get_rank(row) < get_rank(least) {
-                    let row_index = slot as u32 as usize - 1;
-                    if row_index >= self.marked_count
-                        || self.replaced_bits[row_index / 64] >> (row_index % 64) & 1 == 1
-                    {
-                        tally.remove_row(least.iter().copied());
-                    }
-                    tally.add_row(row.iter().copied());
-                    least.copy_from_slice(row);
-                    if row_index < self.marked_count {
-                        self.replaced_bits[row_index / 64] |= 1 << (row_index % 64);
-                    }
-                }
-            }
+        for (index, hash) in &mut hashes[..count] {
+            *hash = hash_words(get_row(*index)[..key_length].iter().copied());
+            prefetch_element(&self.index.buckets, self.index.get_home(*hash));
+        }
+        matches.clear();
+        for &(index, hash) in &hashes[..count] {
+            self.index.visit_matches(hash, |stored_index| {
+                self.rows.prefetch_row(stored_index);
+                matches.push((index, stored_index as u32));
+            });
+        }
+        for &(index, stored_index) in &*matches {
+            self.replace_greater_row(stored_index as usize, get_row(index), key_length, tally);
         }
     }
 
-    fn select_candidates(&mut self, candidates: impl Iterator<Item = (u32, u64)>) {
-        let slots = &self.slots;
-        self.candidates.clear();
-        (self.candidates).extend(
-            candidates.inspect(|&(_, hash)| prefetch_element(slots, get_home(slots, hash))),
-        );
+    /// Replaces the row with `index` if it has the key of `row` and a greater rank.
+    #[inline(always)]
+    fn replace_greater_row(
+        &mut self,
+        index: usize,
+        row: &[u64],
+        key_length: usize,
+        tally: &mut RowTally,
+    ) {
+        let rank_start = row.len() - RANK_LENGTH;
+        let rank = self.rows.iterate_values(index, rank_start..row.len());
+        if rank.le(row[rank_start..].iter().copied())
+            || (self.rows.iterate_values(index, 0..key_length))
+                .ne(row[..key_length].iter().copied())
+        {
+            return;
+        }
+        if index >= self.marked_count || self.replaced_bits[index / 64] >> (index % 64) & 1 == 1 {
+            tally.remove_row(self.rows.iterate_values(index, 0..row.len()));
+        }
+        tally.add_row(row.iter().copied());
+        self.rows.replace_row(index, row);
+        if index < self.marked_count {
+            self.replaced_bits[index / 64] |= 1 << (index % 64);
+        }
+    }
+
+    /// Adds the rows that the index lacks.
+    fn update_index(&mut self, key_length: usize, hashes: &mut Vec<(u32, u64)>) {
+        let row_count = self.rows.get_row_count();
+        if row_count > self.index.get_capacity() {
+            // The old index is freed first.
+            self.index = RowIndex::default();
+            self.index = RowIndex::new(row_count);
+        }
+        for start in (self.index.row_count..row_count).step_by(INDEXING_BATCH_LENGTH) {
+            let indexes = start..row_count.min(start + INDEXING_BATCH_LENGTH);
+            hashes.clear();
+            hashes.extend(indexes.map(|index| {
+                let hash = hash_words(self.rows.iterate_values(index, 0..key_length));
+                prefetch_element(&self.index.buckets, self.index.get_home(hash));
+                (index as u32, hash)
+            }));
+            (hashes.iter()).for_each(|&(_, hash)| self.index.push_row(hash));
+        }
     }
 }

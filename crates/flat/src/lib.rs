@@ -5,6 +5,7 @@
 //! of them. [`RankedRows`] are sorted states in a form that needs no codec, for files and merges. Every operation works on a batch, so that its cache misses overlap.
 
 mod agreed;
+mod byte_rows;
 mod codec;
 mod dictionary;
 mod duplicates;
@@ -29,7 +30,7 @@ pub use agreed::{AgreedParts, NewValues, WireCodec};
 pub use codec::Codec;
 pub use dictionary::DictionaryScratch;
 pub use duplicates::DuplicateFilter;
-pub use least_rows::LeastRows;
+pub use least_rows::{LeastRowScratch, LeastRows};
 pub use ownership::{KeyBits, StepSample};
 pub use packed_rows::{pack_rows, unpack_rows};
 pub use partition::propose_codec;

@@ -158,19 +158,62 @@ fn each_open_key_keeps_its_row_with_the_least_rank() {
                 }
             }
             tally.add_selected_rows(Rows::new(&words, 5), &new_rows);
-            least_rows.merge_rows(Rows::new(&words, 5), &new_rows, 2, &mut tally);
-            let changed_rows = least_rows.list_changed_rows(5);
+            least_rows.merge_rows(
+                Rows::new(&words, 5),
+                &new_rows,
+                2,
+                &mut tally,
+                &mut Default::default(),
+            );
+            let changed_rows = least_rows.list_changed_rows();
             assert_eq!(tally, RowTally::from_rows(Rows::new(&changed_rows, 5)));
             if batch % 3 == 0 {
-                least_rows.mark_rows_unchanged(5);
+                least_rows.mark_rows_unchanged();
                 tally = RowTally::default();
             }
         }
-        let mut words = least_rows.into_words();
+        let mut words = least_rows.into_words(5);
         let rows = words.as_chunks_mut::<5>().0;
         rows.sort_unstable();
         assert_eq!(rows, Vec::from_iter(expected.into_values()));
     }
+}
+
+/// Enough keys share the bits of their hash that the index keeps, and the columns widen while rows are replaced.
+#[test]
+fn open_rows_keep_their_values_while_their_columns_widen() {
+    let random = &mut Rng::with_seed(2);
+    let (mut least_rows, mut expected) = (LeastRows::<2>::default(), BTreeMap::new());
+    let (mut tally, mut scratch) = Default::default();
+    let mut replaced_count = 0;
+    for batch in 0..2000 {
+        let (mut words, mut new_rows) = (Vec::new(), Vec::new());
+        for index in 0..200 {
+            let key = random.u64(..200 + 150 * batch);
+            let hidden = random.u64(..) >> 63_u64.saturating_sub(batch / 20);
+            let rank = [random.u64(..1 << (2 + batch / 50)), 200 * batch + index];
+            let row = [key / 100, 0, key % 100, hidden, 0, rank[0], rank[1]];
+            words.extend(row);
+            let least = expected.entry(key).or_insert_with(|| {
+                new_rows.push(index as u32);
+                row
+            });
+            if row[5..] < least[5..] {
+                *least = row;
+                replaced_count += 1;
+            }
+        }
+        least_rows.merge_rows(Rows::new(&words, 7), &new_rows, 3, &mut tally, &mut scratch);
+    }
+    assert!(
+        replaced_count > 10_000,
+        "{replaced_count} rows were replaced"
+    );
+    assert!(least_rows.get_used_bytes() < 32 * expected.len());
+    let mut words = least_rows.into_words(7);
+    let rows = words.as_chunks_mut::<7>().0;
+    rows.sort_unstable();
+    assert!(rows.iter().eq(expected.values()));
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! The visited set of one shard, and its open level.
 
-use fleetcheck_flat::{KeyTable, LeastRows, RowTally, Rows, TableScratch, pack_rows, unpack_rows};
+use fleetcheck_flat::{
+    KeyTable, LeastRowScratch, LeastRows, RowTally, Rows, TableScratch, pack_rows, unpack_rows,
+};
 
 use super::codecs::Codecs;
 use super::converter::Converter;
@@ -93,22 +95,22 @@ impl StateTable {
         entries: Rows<&[u64]>,
         new_rows: &[u32],
         key_length: usize,
+        scratch: &mut LeastRowScratch,
     ) {
         (self.open_level.least_entries).merge_rows(
             entries,
             new_rows,
             key_length,
             &mut self.insertion_tally,
+            scratch,
         );
     }
 
     /// Returns the entries of the open level, which have `stride` words, that are new or changed since they were saved.
     pub fn list_unsaved_entries(&self, stride: usize) -> Vec<u64> {
         let level = &self.open_level;
-        let (mut entries, mut skipped_count) = (
-            level.least_entries.list_changed_rows(stride),
-            level.saved_count,
-        );
+        let (mut entries, mut skipped_count) =
+            (level.least_entries.list_changed_rows(), level.saved_count);
         let packed_count: usize = level.blocks.iter().map(|block| block[0] as usize).sum();
         entries.reserve_exact(packed_count * stride + level.entries.len() - skipped_count * stride);
         for block in &level.blocks {
@@ -124,7 +126,7 @@ impl StateTable {
         let level = &mut self.open_level;
         let packed_count: usize = level.blocks.iter().map(|block| block[0] as usize).sum();
         level.saved_count = packed_count + level.entries.len() / stride;
-        level.least_entries.mark_rows_unchanged(stride);
+        level.least_entries.mark_rows_unchanged();
     }
 
     /// Returns the entries of the open level, which have `stride` words, and empties it.
@@ -136,7 +138,7 @@ impl StateTable {
             ..
         } = std::mem::take(&mut self.open_level);
         if entries.is_empty() {
-            entries = least_entries.into_words();
+            entries = least_entries.into_words(stride);
         }
         entries.reserve_exact(blocks.iter().map(|block| block[0] as usize * stride).sum());
         for block in blocks {

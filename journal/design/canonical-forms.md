@@ -63,6 +63,13 @@ bypassed a table, and trees and evaluator together took under 4%. A key of 65 to
 Two prefetches gave nothing, although most samples of both loops were on one load: 64 lookups in inner tables ahead (3.0% of Neon's time before, 3.9% after),
 and the images of codes without a branch (10% of the commit protocol's before, 12% after). Neither was kept.
 
+## Processors without AVX-512
+
+Those ran the loops with SSE2, and on one of them `permute_rows` and `find_cosets` took 22% of the commit protocol. A third copy for AVX2 took that protocol from 5.4 s to 4.2,
+and Neon from 13.7 to 12.3, in single runs under load. AVX-512 took 5.2 and 11.6.
+
+The digest measured all caches before each batch, which took 1% to 2.3% of Neon. It now does so only if the values have grown.
+
 ## Result, and what remains
 
 Neon `t3_l3` on one thread takes 64 s against the release's 110, in simultaneous runs, with a peak of 706 MiB against 804. That includes the engine's new store.

@@ -15,7 +15,7 @@ pub fn prefetch_element<T>(slice: &[T], index: usize) {
     let _ = address;
 }
 
-/// Calls a copy of `body` that is compiled for AVX-512, if the processor has that. The copy covers
+/// Calls a copy of `body` that is compiled for AVX-512 or AVX2, if the processor has either. The copy covers
 /// only what is inlined, so `body` needs `#[inline(always)]`.
 #[inline(always)]
 pub fn run_vectorized<T>(body: impl FnOnce() -> T) -> T {
@@ -25,6 +25,10 @@ pub fn run_vectorized<T>(body: impl FnOnce() -> T) -> T {
         fn run_with_avx512<T>(body: impl FnOnce() -> T) -> T {
             body()
         }
+        #[target_feature(enable = "avx2,bmi1,bmi2")]
+        fn run_with_avx2<T>(body: impl FnOnce() -> T) -> T {
+            body()
+        }
         let is_allowed = cfg_select! {
             feature = "planted-faults" => ALLOWS_AVX512.get(),
             _ => true,
@@ -32,6 +36,9 @@ pub fn run_vectorized<T>(body: impl FnOnce() -> T) -> T {
         if is_allowed && *HAS_AVX512 {
             // SAFETY: The processor has every feature that the function enables.
             return unsafe { run_with_avx512(body) };
+        } else if *HAS_AVX2 {
+            // SAFETY: Likewise.
+            return unsafe { run_with_avx2(body) };
         }
     }
     body()
@@ -39,16 +46,22 @@ pub fn run_vectorized<T>(body: impl FnOnce() -> T) -> T {
 
 #[cfg(target_arch = "x86_64")]
 static HAS_AVX512: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-    is_x86_feature_detected!("avx512f")
+    *HAS_AVX2
+        && is_x86_feature_detected!("avx512f")
         && is_x86_feature_detected!("avx512bw")
         && is_x86_feature_detected!("avx512dq")
         && is_x86_feature_detected!("avx512vl")
+});
+
+#[cfg(target_arch = "x86_64")]
+static HAS_AVX2: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
+    is_x86_feature_detected!("avx2")
         && is_x86_feature_detected!("bmi1")
         && is_x86_feature_detected!("bmi2")
 });
 
 #[cfg(feature = "planted-faults")]
 thread_local! {
-    /// A test clears it to run the portable copy of [`run_vectorized`] on its thread.
+    /// A test clears it to run the next best copy of [`run_vectorized`] on its thread.
     pub static ALLOWS_AVX512: std::cell::Cell<bool> = const { std::cell::Cell::new(true) };
 }

@@ -25,6 +25,8 @@ const OPEN_LAYOUT_BYTES: usize = 8 << 20;
 /// The caches are measured after this many calls, or this many evaluated nodes.
 const CALLS_PER_CHECK: u32 = 1 << 6;
 const STEPS_PER_CHECK: u64 = 1 << 15;
+/// Also before a checksum, if the values have grown by this much.
+const STORE_BYTES_PER_CHECK: usize = 64 << 10;
 /// The profile is updated after this many expanded states and evaluated nodes together.
 const PROFILE_INTERVAL: u64 = 1 << 18;
 
@@ -158,6 +160,7 @@ pub struct TlaExpander {
     memory: Option<MemoryAccount>,
     call_count: u32,
     checked_step_count: u64,
+    checked_store_bytes: usize,
     /// The expanded states that the profile lacks, and the step count at its last update.
     unprofiled_state_count: u64,
     profiled_step_count: u64,
@@ -181,6 +184,7 @@ impl TlaExpander {
             memory: None,
             call_count: 0,
             checked_step_count: 0,
+            checked_store_bytes: 0,
             unprofiled_state_count: 0,
             profiled_step_count: 0,
             remarks: Vec::new(),
@@ -201,12 +205,14 @@ impl TlaExpander {
         let (mut bytes, memory) = (2 * machine.count_bytes(), self.memory.as_ref());
         let limit = memory.map_or(DEFAULT_CACHE_BYTES, |it| it.budget.get_thread_cache_limit());
         self.checked_step_count = machine.runner.evaluator.step_count;
+        self.checked_store_bytes =
+            (machine.runner.evaluator.reader.inputs.codec.store).count_bytes();
         // After a stop, the caches may hold a partial result.
         if machine.runner.evaluator.was_stopped
             || bytes.saturating_sub(self.template_bytes) as u64 > limit.max(MIN_CACHE_BYTES)
         {
             self.remarks = self.take_remarks();
-            (self.machine, bytes) = (None, 0);
+            (self.machine, self.checked_store_bytes, bytes) = (None, 0, 0);
             self.checked_step_count = self.template.runner.evaluator.step_count;
         }
         (self.memory.iter_mut()).for_each(|memory| memory.set_bytes(bytes));
@@ -428,7 +434,11 @@ impl Expander for TlaExpander {
 
     fn compute_checksum(&mut self, keys: &[u64]) -> Option<u128> {
         // A batch can have as many new values as a whole interval of calls.
-        self.limit_caches();
+        if self.get_machine().get_codec().store.count_bytes()
+            > self.checked_store_bytes + STORE_BYTES_PER_CHECK
+        {
+            self.limit_caches();
+        }
         let digest = self.digest.clone();
         Some(self.get_machine().compute_checksum(&digest, keys))
     }

@@ -28,7 +28,7 @@ The wrong guess was contention in the value store, which no two threads share.
 chain replication took 9.6 and 12.9 s without them, and 12.2 and 13.7 with them. The Kafka producer took 6.3 and 6.7 without, and 6.7 and 7.1 with.
 
 **Views and symmetries** have no frontiers, because a later duplicate with a lesser origin replaces an entry. Sorting a level by origin would
-give the same order, and was not tried. Merging origins and finding their ranks takes about 9% of Kafka on 32 threads.
+give the same order, and [was built later](origin-order.md). Merging origins and finding their ranks takes about 9% of Kafka on 32 threads.
 
 ## Result
 

@@ -10,7 +10,7 @@ pub mod chunk;
 pub mod copied_run;
 pub mod copies;
 pub mod directory;
-mod encoding;
+pub mod encoding;
 pub mod history;
 pub mod inbox;
 mod level_table;

@@ -15,6 +15,8 @@ use crate::store::memory::MemoryAccount;
 const TASK_LENGTH: usize = 256;
 /// The order is restored, which needs all buffers to be flushed, after this many successors.
 const MAX_RUN_LENGTH: usize = 1 << 16;
+/// The same while the flush would wait for a busy shard.
+const MAX_DEFERRED_RUN_LENGTH: usize = 1 << 19;
 
 pub struct Frontier {
     pub level: u32,
@@ -62,8 +64,12 @@ impl Frontier {
         positions.clear();
     }
 
-    pub fn is_run_full(&self) -> bool {
-        self.entry_numbers.len() >= MAX_RUN_LENGTH
+    pub fn is_run_full(&self, has_busy_shard: bool) -> bool {
+        self.entry_numbers.len()
+            >= match has_busy_shard {
+                true => MAX_DEFERRED_RUN_LENGTH,
+                false => MAX_RUN_LENGTH,
+            }
     }
 
     /// Turns the new entries into tasks. No successor may be queued.

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use super::executor::RoundInput;
 use super::frontier::{Frontier, TaskQueues};
 use super::level_numbers::LevelNumbers;
+use super::origin_order::{OrderedEntries, list_windows};
 use super::owned_shards::OwnedShards;
 use super::round::Round;
 use super::router::Destinations;
@@ -24,6 +25,7 @@ use crate::search::width::{get_widening_threshold, predicts_wide_level};
 use crate::space::{Form, StateSpace, Visit};
 use crate::store::OwnedShard;
 use crate::store::chunk::ChunkSlice;
+use crate::store::encoding::get_chunk_length;
 use crate::store::inbox::Channel;
 use crate::store::memory::{MemoryAccount, Pressure};
 use crate::{CountChecksum, Hook};
@@ -323,7 +325,7 @@ fn expand_frontiers<S: StateSpace>(
             state.router.frontier = Some(Frontier::new(step.level + 1, shards.owned.len(), memory));
         }
         let mut expand_task = || {
-            if (state.router.frontier.as_ref()).is_some_and(Frontier::is_run_full) {
+            if state.router.is_frontier_run_full() {
                 (state.router).flush_all_buffers(&mut state.context, destinations)?;
             }
             task.read_entries(space, &mut state.context, &mut entries)?;
@@ -363,22 +365,42 @@ fn expand_chunks<S: StateSpace>(
 ) -> RoundResult<CountChecksum> {
     let (destinations, space, queue) = (round.destinations, round.destinations.space, input.chunks);
     let mut expanded = CountChecksum::default();
+    // A sole shard keeps a level in order until it is cut into pieces.
+    let needs_ordering = (space.get_compiled().get_description().key_word_count).is_some()
+        && (destinations.shards.map.shards.len() > 1 || !step.is_whole());
     for (cell, chunks) in cells {
         numbers.load_cell(cell)?;
-        let tasks = round.split_chunks(chunks);
-        expanded += round.run_slices(&tasks, |state, task, remaining_count| {
+        let run_task = |state: &mut ThreadState<S>, entries: &mut [u64], remaining_count| {
             insert_early_batches(state, input, destinations)?;
-            let (context, mut entries) = (&mut state.context, Vec::new());
-            task.read_entries(space, context, &mut entries)?;
-            numbers.number_entries(space, &mut entries)?;
+            numbers.number_entries(space, entries)?;
             if !step.is_stealing || !queue.needs_chunk(remaining_count) {
-                return expand_entries(state, &entries, step, destinations);
+                return expand_entries(state, entries, step, destinations);
             }
-            let channel = Channel::Successors(step.level);
-            let messages = space.convert_rows(context, &entries, Form::Messages);
+            let (context, channel) = (&mut state.context, Channel::Successors(step.level));
+            let messages = space.convert_rows(context, entries, Form::Messages);
             queue.push_chunk(wire::encode_batch(space, context, channel, &messages)?);
             Ok(CountChecksum::default())
-        })?;
+        };
+        if !needs_ordering {
+            let tasks = round.split_chunks(chunks);
+            expanded += round.run_slices(&tasks, |state, task, remaining_count| {
+                let mut entries = Vec::new();
+                task.read_entries(space, &mut state.context, &mut entries)?;
+                run_task(state, &mut entries, remaining_count)
+            })?;
+            continue;
+        }
+        for window in list_windows(round, &chunks) {
+            let ordered = OrderedEntries::new(round, window)?;
+            let buckets = Vec::from_iter(0..ordered.bucket_count);
+            expanded += round.run_slices(&buckets, |state, &bucket, remaining_count| {
+                let mut entries = ordered.read_bucket(space, &mut state.context, bucket);
+                let tasks = entries.chunks_mut(get_chunk_length(space) * space.get_entry_length());
+                let remaining_counts = (0..(remaining_count + 1) * tasks.len()).rev();
+                let tasks = tasks.zip(remaining_counts);
+                (tasks.map(|(entries, count)| run_task(state, entries, count))).sum()
+            })?;
+        }
     }
     if step.is_stealing {
         queue.mark_complete();

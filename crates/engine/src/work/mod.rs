@@ -11,6 +11,7 @@ mod level_numbers;
 mod level_sample;
 mod liveness;
 pub mod member;
+mod origin_order;
 mod owned_shards;
 mod ranking;
 mod round;

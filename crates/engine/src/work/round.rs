@@ -118,10 +118,10 @@ impl<S: StateSpace> Round<'_, S> {
 
     /// Calls `run` on each of `slices`, with the number that remain after it. A thread takes adjacent flat slices:
     /// they share a decoded block, and most of their successors go to one shard, for which threads would compete.
-    pub fn run_slices<R: Merge>(
+    pub fn run_slices<T: Sync, R: Merge>(
         &mut self,
-        slices: &[ChunkSlice],
-        run: impl Fn(&mut ThreadState<S>, &ChunkSlice, usize) -> RoundResult<R> + Sync,
+        slices: &[T],
+        run: impl Fn(&mut ThreadState<S>, &T, usize) -> RoundResult<R> + Sync,
     ) -> RoundResult<R> {
         let remaining_count = AtomicUsize::new(slices.len());
         let run =

@@ -24,8 +24,9 @@ const LOCAL_FLUSH_WORDS: (usize, usize) = (256, 4096);
 /// Likewise for other members.
 const REMOTE_WORDS: usize = 1 << 18;
 const REMOTE_FLUSH_WORDS: (usize, usize) = (4096, 1 << 15);
-/// A thread waits for a shard's lock only once its buffer is this many times too full.
-const MAX_OVERFLOW_FACTOR: usize = 4;
+/// A thread waits for a busy shard only once its full buffers have this many words, or have used up their share of the
+/// memory. A large visited set takes a second to grow, and all threads have successors for it.
+const MAX_DEFERRED_WORDS: usize = 1 << 21;
 
 /// Maps a core hash to its buffer. The buffers are those of the owned shards, then those of the
 /// members, and then one for messages that are not needed.
@@ -107,6 +108,7 @@ pub struct MessageRouter {
     channel: Option<Channel>,
     buffers: Vec<Buffer>,
     full_indexes: Vec<usize>,
+    max_deferred_words: usize,
     /// The form in which rows are pushed on `channel`.
     form: Form,
     /// The buffer of each row of a batch.
@@ -158,11 +160,12 @@ impl MessageRouter {
         ]
         .map(|(length, (min, max))| length.clamp(min, max).next_multiple_of(entry_length));
         self.form = Form::Entries;
+        let cache_bytes = destinations.budget.get_thread_cache_limit();
+        let max_words = memory_shares::MESSAGE_BUFFERS.compute_bytes(cache_bytes) as usize / 8;
+        self.max_deferred_words = (max_words / 2).min(MAX_DEFERRED_WORDS);
         if let (Some(length), false) = (destinations.space.get_message_length(), table.is_all_local)
         {
             // Messages can be longer than entries, and their buffers grow with that.
-            let cache_bytes = destinations.budget.get_thread_cache_limit();
-            let max_words = memory_shares::MESSAGE_BUFFERS.compute_bytes(cache_bytes) as usize / 8;
             let max_length = (max_words / member_count).max(remote_length);
             remote_length = (remote_length / entry_length * length)
                 .min(max_length)
@@ -312,15 +315,25 @@ impl MessageRouter {
             indexes.clear();
             (self.local_messages, self.local_indexes) = (messages, indexes);
         }
+        let mut deferred_words = 0;
         for position in (0..self.full_indexes.len()).rev() {
             let index = self.full_indexes[position];
-            let buffer = &self.buffers[index];
-            let may_wait = buffer.rows.len() >= MAX_OVERFLOW_FACTOR * buffer.flush_length;
-            if self.flush_buffer(index, may_wait, context, destinations)? {
+            let word_count = self.buffers[index].rows.len();
+            if self.flush_buffer(index, false, context, destinations)?
+                || deferred_words + word_count > self.max_deferred_words
+                    && self.flush_buffer(index, true, context, destinations)?
+            {
                 self.full_indexes.swap_remove(position);
+            } else {
+                deferred_words += word_count;
             }
         }
         Ok(())
+    }
+
+    /// Whether the frontier should finish its run, which waits for all busy shards.
+    pub fn is_frontier_run_full(&self) -> bool {
+        (self.frontier.as_ref()).is_some_and(|it| it.is_run_full(!self.full_indexes.is_empty()))
     }
 
     pub fn flush_all_buffers<S: StateSpace>(

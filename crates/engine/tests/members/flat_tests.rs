@@ -97,7 +97,10 @@ pub fn create_viewed_problem(depth: u32) -> Problem {
             x := x + 1; y := (y + path + step) % 200; path := (path * 31 + step + y) % 1000003;
         end; end;"
     );
-    let problem = create_problem(text, Tuning::default());
+    add_view(create_problem(text, Tuning::default()))
+}
+
+fn add_view(problem: Problem) -> Problem {
     let description = Description {
         key_word_count: Some(1),
         ..problem.model.get_description().clone()
@@ -107,6 +110,34 @@ pub fn create_viewed_problem(depth: u32) -> Problem {
         deadlock: DeadlockMode::Off,
         order: SearchOrder::Levels,
         ..problem
+    }
+}
+
+/// The levels have thousands of states, and so several runs and buckets. A low threshold cuts them into windows.
+#[test]
+fn wide_levels_keep_the_first_state_of_each_key_in_any_order_of_expansion() {
+    for seed in 0..12 {
+        let random = &mut fastrand::Rng::with_seed(seed);
+        let [width, factor, divisor] = [3000..9000, 2..1000, 2..5].map(|it| random.u32(it));
+        let text = format!(
+            "var x: 0 .. 70; y: 0 .. 9000; path: 0 .. 1000000000000000000;
+            startstate x := 0; y := 0; path := 0; end;
+            ruleset step: 0 .. 15 do rule x < 14 & (path + step) % {divisor} = 0 | x = 0 ==>
+                x := x + 1; y := (y + path + step * step) % {width};
+                path := (path * {factor} + step + y) % 1000003;
+            end; end;"
+        );
+        let mut problem = add_view(create_problem(&text, Tuning::default()));
+        let level_counts = count_sequential_levels(&*problem.model);
+        assert!(level_counts[14] > 2000, "seed {seed}: {level_counts:?}");
+        let expected = search_alone(&problem);
+        assert_eq!(expected.level_counts, Some(level_counts), "seed {seed}");
+        (problem.hooks.enabled).extend((seed % 2 == 0).then_some(Hook::RandomPieces));
+        problem.hooks.spill_threshold = (seed % 3 == 0).then_some(256 << 10);
+        (problem.full_width, problem.tuning.stealing) = (true, Some(random.bool()));
+        let mut cluster = Cluster::new(&problem, random.usize(..3));
+        cluster.add_member(|resources| resources.thread_count = 3);
+        cluster.expect_result(&expected);
     }
 }
 

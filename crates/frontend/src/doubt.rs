@@ -36,6 +36,7 @@ pub enum DoubtName {
     MissingKey,
     UnchangedConflict,
     PartialObject,
+    EarlyExit,
 }
 
 impl DoubtName {
@@ -51,6 +52,7 @@ impl DoubtName {
             Self::View => "the VIEW hides no violation",
             Self::ConstrainedLiveness => "the constraints hide no liveness violation",
             Self::MissingKey => "an EXCEPT outside the domain is meant to change nothing",
+            Self::EarlyExit => "the states that TLCSet(\"exit\") has left unexplored do not matter",
             Self::PartialObject => "an object of the log omits keys on purpose",
             Self::UnchangedConflict => {
                 "an UNCHANGED of a changed variable is meant to exclude the step"

@@ -2,33 +2,71 @@
 
 use std::fmt::{self, Formatter};
 
-use serde::de::{Deserialize, Deserializer, Error, MapAccess, SeqAccess, Unexpected, Visitor};
+use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Unexpected, Visitor};
 
 use crate::Value;
 
-/// Parses the JSON values that follow each other in `text`. An array becomes a sequence, and an object a record
-/// with its keys in their order, duplicates included. An error has the line and the column.
-pub fn parse_json_values(text: &str) -> Result<Vec<Value>, String> {
-    let values =
-        serde_json::Deserializer::from_str(text.trim_start_matches('\u{feff}')).into_iter();
-    (values.map(|it| {
-        it.map(|JsonValue(value)| value)
-            .map_err(|error| error.to_string())
-    }))
-    .collect()
+/// Parses the value in `text` or, with `is_line_delimited`, the sequence of those in its lines. An array becomes a sequence,
+/// and an object a record with its keys in their order, duplicates included. An error has the line and the column.
+///
+/// Numbers must be 32-bit integers, except under a key that `is_key_used` rejects, where they are truncated to those.
+pub fn parse_json(
+    text: &str,
+    is_line_delimited: bool,
+    is_key_used: &dyn Fn(&str) -> bool,
+) -> Result<Value, String> {
+    let parse_value = |text: &str| {
+        let mut deserializer = serde_json::Deserializer::from_str(text);
+        let value = ValueVisitor {
+            is_key_used,
+            is_exact: true,
+        }
+        .deserialize(&mut deserializer)?;
+        deserializer.end().map(|()| value)
+    };
+    let text = text.trim_start_matches('\u{feff}');
+    if !is_line_delimited {
+        return parse_value(text).map_err(|error| error.to_string());
+    }
+    let lines = text.lines().zip(1..).filter(|it| !it.0.trim().is_empty());
+    let values = lines.map(|(line, number)| {
+        parse_value(line).map_err(|it| {
+            it.to_string()
+                .replace(" at line 1 ", &format!(" at line {number} "))
+        })
+    });
+    values.collect::<Result<_, _>>().map(Value::Sequence)
 }
 
-struct JsonValue(Value);
+#[derive(Clone, Copy)]
+struct ValueVisitor<'a> {
+    is_key_used: &'a dyn Fn(&str) -> bool,
+    is_exact: bool,
+}
 
-impl<'de> Deserialize<'de> for JsonValue {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(ValueVisitor).map(Self)
+impl ValueVisitor<'_> {
+    fn convert_number<E: Error>(
+        self,
+        truncated: i32,
+        is_equal: bool,
+        number: Unexpected,
+    ) -> Result<Value, E> {
+        match is_equal || !self.is_exact {
+            true => Ok(Value::Integer(truncated.into())),
+            false => Err(E::invalid_value(number, &self)),
+        }
     }
 }
 
-struct ValueVisitor;
+impl<'de> DeserializeSeed<'de> for ValueVisitor<'_> {
+    type Value = Value;
 
-impl<'de> Visitor<'de> for ValueVisitor {
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Value, D::Error> {
+        deserializer.deserialize_any(self)
+    }
+}
+
+impl<'de> Visitor<'de> for ValueVisitor<'_> {
     type Value = Value;
 
     fn expecting(&self, formatter: &mut Formatter) -> fmt::Result {
@@ -40,20 +78,27 @@ impl<'de> Visitor<'de> for ValueVisitor {
     }
 
     fn visit_i64<E: Error>(self, value: i64) -> Result<Value, E> {
-        (i32::try_from(value).map(|_| Value::Integer(value)))
-            .map_err(|_| E::invalid_value(Unexpected::Signed(value), &self))
+        self.convert_number(
+            value as i32,
+            i32::try_from(value).is_ok(),
+            Unexpected::Signed(value),
+        )
     }
 
     fn visit_u64<E: Error>(self, value: u64) -> Result<Value, E> {
-        (i32::try_from(value).map(|it| Value::Integer(it.into())))
-            .map_err(|_| E::invalid_value(Unexpected::Unsigned(value), &self))
+        self.convert_number(
+            value as i32,
+            i32::try_from(value).is_ok(),
+            Unexpected::Unsigned(value),
+        )
     }
 
     fn visit_f64<E: Error>(self, value: f64) -> Result<Value, E> {
-        match f64::from(value as i32) == value {
-            true => Ok(Value::Integer(value as i64)),
-            false => Err(E::invalid_value(Unexpected::Float(value), &self)),
-        }
+        self.convert_number(
+            value as i64 as i32,
+            f64::from(value as i32) == value,
+            Unexpected::Float(value),
+        )
     }
 
     fn visit_str<E>(self, text: &str) -> Result<Value, E> {
@@ -62,7 +107,7 @@ impl<'de> Visitor<'de> for ValueVisitor {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Value, A::Error> {
         let mut items = Vec::new();
-        while let Some(JsonValue(item)) = elements.next_element()? {
+        while let Some(item) = elements.next_element_seed(self)? {
             items.push(item);
         }
         Ok(Value::Sequence(items))
@@ -70,7 +115,9 @@ impl<'de> Visitor<'de> for ValueVisitor {
 
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Value, A::Error> {
         let mut fields = Vec::new();
-        while let Some((key, JsonValue(value))) = entries.next_entry::<String, _>()? {
+        while let Some(key) = entries.next_key::<String>()? {
+            let is_exact = (self.is_key_used)(&key);
+            let value = entries.next_value_seed(Self { is_exact, ..self })?;
             fields.push((key.into(), value));
         }
         Ok(Value::Record(fields))

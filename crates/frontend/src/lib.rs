@@ -28,10 +28,11 @@ pub use doubt::{Doubt, DoubtName};
 pub use fields::{Selector, format_path};
 pub use inspection::StateFacts;
 pub use interpreter::*;
-pub use json::parse_json_values;
+pub use json::parse_json;
 pub use mutation::{Mutation, MutationKind, MutationList};
 pub use oracle::*;
 pub use outline::*;
+pub use replay::path::create_trace;
 pub use replay::{
     RegionAnswer, RegionQuery, ReplayOptions, ReplayReport, ReplayStatus, SearchStep, Target,
 };

@@ -96,6 +96,11 @@ pub trait SourceModel: Send + Sync {
         false
     }
 
+    /// Whether the model declares a view that hides values, proved or not, and can be searched without it.
+    fn has_removable_view(&self) -> bool {
+        false
+    }
+
     /// Whether every path is known to have a continuation that satisfies the fairness conditions.
     fn is_machine_closed(&self, _stop: &CancellationToken) -> bool {
         true
@@ -121,6 +126,21 @@ pub trait SourceModel: Send + Sync {
     /// does not: a false assumption about the constants, or an error in the initial predicate.
     fn check_preconditions(&self, _stop: &CancellationToken) -> Result<(), SourceError> {
         Ok(())
+    }
+
+    /// Names a line whose meaning depends on the order of the search. Only [`Self::search_sequentially`] can check such a model.
+    fn find_order_dependency(&self) -> Option<String> {
+        None
+    }
+
+    fn search_sequentially(
+        &self,
+        _options: &SequentialOptions,
+        _stop: &CancellationToken,
+    ) -> Result<SequentialOutcome, SourceError> {
+        Err(SourceError(
+            "this language has no sequential search".to_owned(),
+        ))
     }
 
     /// Whether the model has a condition on the counts of a complete search in level order.
@@ -164,6 +184,8 @@ pub struct LowerRequest {
     pub uses_symmetry: bool,
     /// The model is for a search on sets. See [`SetLayout`].
     pub is_for_sets: bool,
+    /// Another search checks the model, so the lowered one has no state. See [`SourceModel::search_sequentially`].
+    pub is_empty: bool,
     /// Paces a lowering that runs beside a search.
     pub throttle: Option<Arc<Throttle>>,
     /// Names from [`LoweredSymmetry::Scalarsets`] that must not be permuted, each with the reason.
@@ -313,4 +335,22 @@ pub trait Encoding: Send + Sync {
     ) -> Result<String, SourceError> {
         Err(SourceError("the layout cannot be widened".to_owned()))
     }
+}
+
+pub struct SequentialOptions {
+    pub deadlock: fleetcheck_model::DeadlockMode,
+    pub max_depth: Option<u32>,
+    pub checks_liveness: bool,
+    pub uses_symmetry: bool,
+}
+
+#[derive(Default)]
+pub struct SequentialOutcome {
+    pub level_counts: Vec<u128>,
+    /// By the index of [`Outline::rules`], the number of steps.
+    pub rule_counts: Vec<u128>,
+    pub violation: Option<Violation>,
+    pub reached_max_depth: bool,
+    pub doubts: Vec<crate::Doubt>,
+    pub printed_lines: Vec<String>,
 }

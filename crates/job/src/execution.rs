@@ -106,6 +106,9 @@ impl Execution {
         // Sets hold every state of an orbit.
         let is_on_sets = (summary.execution.as_ref()).is_some_and(|it| it.space == Space::Sets);
         let mut result = self.job.finish(summary)?;
+        if self.job.settings.order_dependency.is_some() {
+            return Ok(result);
+        }
         if result.violation.is_none() && !is_on_sets {
             walks.complete_required_walks(state_count, &self.job.stop)?;
         }

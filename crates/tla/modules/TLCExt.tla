@@ -7,8 +7,8 @@ TLCNoOp(val) == [index \in {1} |-> val][1]
 TLCCache(expression, closure) == [index \in {1} |-> expression][1]
 AssertError(err, exp) == _Unsupported("AssertError")
 TLCGetOrDefault(key, defaultVal) == _Unsupported("TLCGetOrDefault")
-TLCGetAndSet(key, Op(_, _), val, defaultVal) == _Unsupported("TLCGetAndSet")
-Trace == _Unsupported("TLCExt!Trace")
+TLCGetAndSet(key, Op(_, _), val, defaultVal) ==
+  CHOOSE old \in {TLCGetOrDefault(key, defaultVal)} : TLCSet(key, Op(old, val))
 CounterExample == _Unsupported("CounterExample")
 ToTrace(CE) == _Unsupported("ToTrace")
 TLCModelValue(str) == _Unsupported("TLCModelValue")

@@ -122,6 +122,11 @@ pub enum Builtin {
     WeakFairness,
     StrongFairness,
 
+    // These occur only after `Specification::bind_registers`.
+    /// The key, and an optional default.
+    ReadRegister,
+    WriteRegister,
+
     /// Evaluation fails with `ErrorKind::Unsupported`. The operand is a string constant that
     /// names the feature, such as an unbounded `CHOOSE`.
     Unsupported,

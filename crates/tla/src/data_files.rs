@@ -1,8 +1,8 @@
 //! `JsonDeserialize` and `ndJsonDeserialize`: replaces each call with a constant file name by the file's value.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use fleetcheck_frontend::{Value as NeutralValue, parse_json_values};
+use fleetcheck_frontend::{Value as NeutralValue, parse_json};
 use fleetcheck_model::CancellationToken;
 use indexmap::IndexMap;
 
@@ -11,7 +11,7 @@ use crate::limits::grow_stack;
 use crate::resolve::Formulas;
 use crate::rewrite::{has_free_locals, list_callees};
 use crate::{
-    DefinitionId, Diagnostic, Expr, ExprKind, Interpreter, Level, Result, Specification,
+    Builtin, DefinitionId, Diagnostic, Expr, ExprKind, Interpreter, Level, Result, Specification,
     SymbolTable, Value, is_builtin_source,
 };
 
@@ -70,7 +70,25 @@ pub(crate) fn bind_data_files(
 }
 
 impl Binder<'_, '_> {
+    /// Returns `None` unless `expression` is a constant.
+    fn evaluate_constant(&self, expression: &Expr) -> Option<Result<Value>> {
+        let is_constant = !has_free_locals(expression)
+            && assign_level(&mut expression.clone(), &self.specification.definitions)
+                == Level::Constant;
+        let interpreter =
+            Interpreter::with_cancellation_token(self.specification, self.stop.clone());
+        is_constant.then(|| interpreter.evaluate(expression, &[], None, None))
+    }
+
     fn replace_calls(&mut self, node: &mut Expr) -> Result<()> {
+        // The file of a branch that a constant condition excludes need not exist.
+        if let ExprKind::Builtin(Builtin::If, operands) = &mut node.kind
+            && operands[1..].iter().any(|it| it.contains_node(&|it| matches!(it.kind, ExprKind::Call(id, _) if self.operators.contains_key(&id))))
+            && let Some(Ok(Value::Bool(condition))) = self.evaluate_constant(&operands[0])
+        {
+            *node = operands.swap_remove(if condition { 1 } else { 2 });
+            return self.replace_calls(node);
+        }
         let mut result = Ok(());
         node.visit_children_mut(|child| {
             if result.is_ok() {
@@ -80,14 +98,8 @@ impl Binder<'_, '_> {
         result?;
         if let ExprKind::Call(id, arguments) = &node.kind
             && let (Some(&is_sequence), [.., argument]) = (self.operators.get(id), &arguments[..])
-            && !has_free_locals(argument)
-            && assign_level(&mut argument.clone(), &self.specification.definitions)
-                == Level::Constant
+            && let Some(name) = self.evaluate_constant(argument).transpose()?
         {
-            let interpreter =
-                Interpreter::with_cancellation_token(self.specification, self.stop.clone());
-            let name = interpreter.evaluate(argument, &[], None, None)?;
-            drop(interpreter);
             let value = match &name {
                 Value::String(name) => (self.read_value(name.as_str(), is_sequence))
                     .map_err(|reason| format!("cannot read {}: {reason}", name.as_str())),
@@ -104,12 +116,15 @@ impl Binder<'_, '_> {
     }
 
     fn read_value(&mut self, name: &str, is_sequence: bool) -> std::result::Result<Value, String> {
-        let mut values = parse_json_values(&(self.read_file)(name)?)?;
-        let value = match (is_sequence, values.len()) {
-            (true, _) => NeutralValue::Sequence(values),
-            (false, 1) => values.remove(0),
-            (false, count) => return Err(format!("it has {count} JSON values instead of one")),
-        };
+        let sources = self
+            .specification
+            .sources
+            .iter()
+            .filter(|it| !is_builtin_source(it));
+        let is_separator = |it: char| !it.is_alphanumeric() && it != '_';
+        let words = HashSet::<_>::from_iter(sources.flat_map(|it| it.text.split(is_separator)));
+        let is_key_used = |key: &str| key.split(is_separator).all(|it| words.contains(it));
+        let value = parse_json(&(self.read_file)(name)?, is_sequence, &is_key_used)?;
         Ok(convert_value(&value, &mut self.specification.symbols))
     }
 }

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use crate::limits::grow_stack;
+use crate::search_values::REGISTER_OPERATORS;
 use crate::{Builtin, Definition, DefinitionId, Expr, ExprKind, LocalId, Pattern, Span};
 
 /// Replaces each of `locals` by the corresponding one of `replacements`. The locals that `expression`
@@ -212,7 +213,9 @@ pub(crate) fn find_alias(definition: &Definition, is_builtin: bool) -> Option<Ex
     let parameters = &definition.parameters;
     let is_alias = match &definition.body.kind {
         ExprKind::Constant(_) | ExprKind::Variable(_) => true,
-        ExprKind::Builtin(Builtin::Unsupported, _) => is_builtin,
+        ExprKind::Builtin(Builtin::Unsupported, _) => {
+            is_builtin && !REGISTER_OPERATORS.contains(&&*definition.name)
+        }
         ExprKind::Builtin(_, operands) => {
             is_builtin
                 && operands.len() == parameters.len()

@@ -1,6 +1,6 @@
-//! The values of `TLCGet` that do not depend on TLC's run: the level of a state, and the counts of a
-//! finished search.
+//! The values of `TLCGet`: the level of a state, the counts of a finished search, and what needs a sequential one.
 
+use std::cell::Cell;
 use std::collections::HashSet;
 
 use crate::config::Config;
@@ -9,9 +9,14 @@ use crate::load::compositions::is_composition;
 use crate::resolve::Formulas;
 use crate::source::is_builtin_source;
 use crate::{
-    Binder, Builtin, DefinitionId, Diagnostic, Expr, ExprKind, Level, Result, Span, Specification,
-    Value, VariableId,
+    Binder, Builtin, Definition, DefinitionId, Diagnostic, Expr, ExprKind, Level, Result, Span,
+    Specification, Value, VariableId,
 };
+
+/// The operators that [`Specification::bind_registers`] defines.
+pub(crate) const REGISTER_OPERATORS: [&str; 3] = ["TLCSet", "TLCGet", "TLCGetOrDefault"];
+/// The key whose value the module `TLC` defines.
+const COMPOSITION_KEY: &str = "-Dtlc2.tool.impl.Tool.cdot";
 
 /// The counts of a finished search, as TLC defines them.
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,7 +62,7 @@ impl Specification {
         None
     }
 
-    /// Replaces each node of the definitions and of the next-state action for which `replace` returns another.
+    /// Replaces each node of the definitions, the assumptions and the next-state action for which `replace` returns another.
     pub(crate) fn replace_nodes(&mut self, replace: &impl Fn(&Expr) -> Option<ExprKind>) {
         fn visit(node: &mut Expr, replace: &impl Fn(&Expr) -> Option<ExprKind>) {
             match replace(node) {
@@ -68,6 +73,7 @@ impl Specification {
         self.definitions
             .iter_mut()
             .for_each(|it| visit(&mut it.body, replace));
+        (self.assumptions.iter_mut()).for_each(|it| visit(&mut it.formula, replace));
         (self.behavior.iter_mut()).for_each(|it| visit(&mut it.next, replace));
     }
 
@@ -99,6 +105,79 @@ impl Specification {
             *formula = create(Builtin::And, vec![reset, formula.clone()]);
         }
         Some(result)
+    }
+
+    /// Returns the test for a call of a register operator that has no constant value.
+    fn create_register_test(&self) -> impl Fn(&Expr) -> bool + use<> {
+        let ids = REGISTER_OPERATORS
+            .map(|it| self.find_builtin_definitions(it))
+            .concat();
+        move |node| {
+            matches!(node.kind, ExprKind::Call(id, _) if ids.contains(&id))
+                && get_key(node, &ids) != Some(COMPOSITION_KEY)
+        }
+    }
+
+    /// Returns a call of `TLCGet` or `TLCSet` whose value or effect depends on the order of the search.
+    pub fn find_order_dependency(&self) -> Option<Span> {
+        let behavior = self.behavior.iter().flat_map(|it| [&it.init, &it.next]);
+        let named = [
+            &self.constraints,
+            &self.action_constraints,
+            &self.invariants,
+            &self.unexpanded_properties,
+            &self.assumptions,
+        ];
+        let roots = behavior.chain(named.into_iter().flatten().map(|it| &it.formula));
+        let is_register = self.create_register_test();
+        let node = self.find_used_node(roots.chain(&self.view), &is_register);
+        node.map(|it| it.span).or_else(|| {
+            let bound = (!self.postconditions.is_empty())
+                .then(|| self.bind_counts(SearchCounts::default()))?;
+            Some(
+                bound
+                    .find_used_node(
+                        bound.postconditions.iter().map(|it| &it.formula),
+                        &is_register,
+                    )?
+                    .span,
+            )
+        })
+    }
+
+    /// Returns a copy in which the register operators use the registers of the interpreter.
+    pub(crate) fn bind_registers(&self) -> Self {
+        let (mut result, is_register) = (self.clone(), self.create_register_test());
+        for (definition, original) in result.definitions.iter_mut().zip(&self.definitions) {
+            // The interpreter evaluates a constant only once.
+            let is_constant = original.level == Level::Constant && original.parameters.is_empty();
+            if is_constant
+                && self
+                    .find_used_node([&original.body], &is_register)
+                    .is_some()
+            {
+                definition.level = Level::State;
+            }
+        }
+        for name in REGISTER_OPERATORS {
+            for id in self.find_builtin_definitions(name) {
+                let Definition {
+                    parameters, body, ..
+                } = &mut result.definitions[id];
+                let create_operand = |&it| Expr::new(ExprKind::Local(it, Vec::new()), body.span);
+                let operands = parameters.iter().map(create_operand).collect();
+                let builtin = match name {
+                    "TLCSet" => Builtin::WriteRegister,
+                    _ => Builtin::ReadRegister,
+                };
+                let refusal = match &mut body.kind {
+                    ExprKind::Builtin(Builtin::If, branches) => &mut branches[2],
+                    _ => body,
+                };
+                refusal.kind = ExprKind::Builtin(builtin, operands);
+            }
+        }
+        result
     }
 
     /// Returns a copy in which `TLCGet` gives `counts`, for the postconditions.
@@ -139,21 +218,53 @@ fn get_key<'a>(node: &'a Expr, ids: &[DefinitionId]) -> Option<&'a str> {
     }
 }
 
-/// Refuses a postcondition that needs more than [`SearchCounts`], before the search takes its time.
+/// Replaces `TLCGet("config").mode` and `.worker`, which specifications assume. Returns a use of the former.
+pub(crate) fn bind_configuration(specification: &mut Specification) -> Option<Span> {
+    let (ids, mode_span) = (
+        specification.find_builtin_definitions("TLCGet"),
+        Cell::new(None),
+    );
+    let mode = Value::String(specification.symbols.get_symbol("bfs"));
+    let replace = |node: &Expr| match &node.kind {
+        ExprKind::Builtin(Builtin::Apply, operands)
+            if get_key(&operands[0], &ids) == Some("config") =>
+        {
+            Some(ExprKind::Constant(match get_string(&operands[1])? {
+                "mode" => {
+                    mode_span.set(Some(node.span));
+                    mode.clone()
+                }
+                "worker" => Value::Int(1),
+                _ => return None,
+            }))
+        }
+        _ => None,
+    };
+    specification.replace_nodes(&replace);
+    mode_span.get()
+}
+
+/// Refuses a postcondition that has an unsupported operator, before the search takes its time.
 pub(crate) fn check_postconditions(specification: &Specification) -> Result<()> {
     if specification.postconditions.is_empty() {
         return Ok(());
     }
-    let bound = specification.bind_counts(SearchCounts::default());
+    let bound = specification.bind_registers();
     let is_unsupported =
         |node: &Expr| matches!(node.kind, ExprKind::Builtin(Builtin::Unsupported, _));
     for postcondition in &bound.postconditions {
-        if bound
+        if let Some(ExprKind::Builtin(_, operands)) = bound
             .find_used_node([&postcondition.formula], is_unsupported)
-            .is_some()
+            .map(|it| &it.kind)
         {
-            let feature = "a POSTCONDITION that uses more of TLC's run than the counts \"distinct\", \"diameter\" and \"queue\"";
-            return Err(Diagnostic::unsupported(postcondition.formula.span, feature));
+            let feature = format!(
+                "a POSTCONDITION that uses {}",
+                get_string(&operands[0]).unwrap_or_default()
+            );
+            return Err(Diagnostic::unsupported(
+                postcondition.formula.span,
+                &feature,
+            ));
         }
     }
     Ok(())

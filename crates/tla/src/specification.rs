@@ -59,6 +59,8 @@ pub struct Specification {
     pub postconditions: Vec<Named<Expr>>,
     /// The state predicate of `--witness`. Its negation is the last of `invariants`.
     pub witness: Option<Named<Expr>>,
+    /// A use of `TLCGet("config").mode`, which has the value of a breadth-first search.
+    pub mode_span: Option<Span>,
     pub check_deadlock: bool,
     /// The doubts that are known before a search.
     pub doubts: Vec<Doubt>,

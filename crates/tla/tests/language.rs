@@ -247,7 +247,7 @@ fn an_unsupported_feature_or_a_limit_is_refused_by_name() {
         expect_error(body, "", ErrorKind::Unsupported, &[feature, "Main.tla:3:"]);
     }
     expect_error(
-        "A == TLCGet(1)",
+        "A == JavaTime > 0",
         "POSTCONDITION A",
         ErrorKind::Unsupported,
         &["POSTCONDITION"],

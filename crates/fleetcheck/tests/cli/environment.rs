@@ -214,7 +214,12 @@ fn an_unusable_json_file_is_refused_with_its_cause() {
         ("{\"amount\": 3000000000}", "", "", "32-bit integer"),
         ("{\"amount\": null}", "", "", "null"),
         (&"[".repeat(1000), "", "", "recursion limit"),
-        ("1 2", "ndJson", "Json", "2 JSON values"),
+        (
+            "1 2",
+            "ndJson",
+            "Json",
+            "trailing characters at line 1 column 3",
+        ),
         ("", "Main.ndjson", "absent", "cannot read absent"),
         ("", "Main.ndjson", ".", "no regular file"),
         ("", "\"Main.ndjson\"", "7", "must be a string"),

@@ -55,6 +55,7 @@ mod result_details;
 mod resumption;
 mod run_hints;
 mod saved_runs;
+mod sequential_search;
 mod simulation;
 mod spaces;
 mod stopped_runs;

@@ -20,7 +20,7 @@ IsShort == Len(queue) < 3
 Symmetry == Permutations(Clients)
 Summary == [length |-> Len(queue)]
 NeverShrinks == [][\A client \in Clients : served'[client] >= served[client]]_served
-IsShallow == queue = <<>> \/ TLCGet("queue") < 5
+IsShallow == queue = <<>> \/ TLCGet("spec") = <<>>
 IsNatural == \E n \in Nat : Len(queue) = n
 IsSecondSmall == queue = <<>> \/ queue[2].size = 1
 Spec == Init /\ [][Next]_<<queue, served>> /\ WF_queue(Serve)
@@ -118,7 +118,7 @@ fn an_action_property_is_checked_on_every_step_and_shown_through_the_alias() {
 }
 
 #[test]
-fn liveness_is_checked_without_the_symmetry_and_refused_under_a_view() {
+fn liveness_is_checked_without_the_symmetry_and_the_view() {
     let sandbox = create_sandbox("");
     let write_config = |entries: &str| {
         let config = CONFIG.replace("INIT Init NEXT Next", "SPECIFICATION Spec");
@@ -136,9 +136,13 @@ fn liveness_is_checked_without_the_symmetry_and_refused_under_a_view() {
         "liveness"
     );
     write_config("VIEW Summary PROPERTY HasRoom");
-    assert_contains(
-        &sandbox.run_command(&format!("check {MODEL}"), 2).stderr,
-        "VIEW",
+    let result = check_queue(&sandbox, "", 0);
+    assert_eq!([&result["states"], &result["concrete_states"]], [4, 189]);
+    assert_eq!(result["properties_not_checked"], json!([]));
+    write_config("VIEW Summary PROPERTY IsFair");
+    assert_eq!(
+        check_queue(&sandbox, "", 1)["violation"]["kind"],
+        "liveness"
     );
 }
 

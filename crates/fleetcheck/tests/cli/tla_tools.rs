@@ -132,8 +132,7 @@ fn postcondition_sees_the_counts_of_the_search() {
         &bounded["properties_not_checked"].to_string(),
         "postcondition HasCounts",
     );
-    let output = create_sandbox("POSTCONDITION HasGenerated").run_command("check Bag.tla", 2);
-    assert_contains(&output.stderr, "not supported");
+    assert_eq!(check_json("POSTCONDITION HasGenerated", "", 0)["states"], 8);
 }
 
 #[test]

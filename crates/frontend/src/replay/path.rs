@@ -24,6 +24,25 @@ pub(crate) struct Path<State> {
     pub states: Vec<State>,
 }
 
+/// Returns the trace of `steps`: each has the index of its declaration, its arguments and its result.
+pub fn create_trace<I: Interpreter>(
+    interpreter: &I,
+    steps: Vec<(usize, Arc<[Value]>, I::State)>,
+) -> Option<Vec<TraceStep>> {
+    let (steps, states) = (steps.into_iter())
+        .map(|(declaration, arguments, state)| {
+            (
+                PathStep {
+                    declaration,
+                    arguments,
+                },
+                state,
+            )
+        })
+        .unzip();
+    Path { steps, states }.create_trace(interpreter)
+}
+
 impl<State> Default for Path<State> {
     fn default() -> Self {
         Self {

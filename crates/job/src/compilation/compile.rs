@@ -50,6 +50,7 @@ pub fn compile_model(
         checks_liveness: settings.checks_liveness(),
         uses_symmetry: settings.symmetry_off_reason.is_none(),
         is_for_sets,
+        is_empty: settings.order_dependency.is_some(),
         throttle: throttle.cloned(),
         layout_hint: match is_for_sets {
             true => spec.adjustments.set_layout_hint.clone(),

@@ -2,6 +2,7 @@
 
 use fleetcheck_frontend::{Oracle, Outline, SourceModel, Sources};
 use fleetcheck_model::{CancellationToken, DeadlockMode};
+use fleetcheck_tla::Diagnostic;
 use fleetcheck_tla::frontend::CheckedSpecification;
 
 use crate::compilation::tla::TlaSource;
@@ -27,10 +28,27 @@ fn load_source(spec: &RunSpec, stop: &CancellationToken) -> Result<Box<dyn Sourc
     Ok(match spec.config {
         Some(_) => {
             let mut checked = CheckedSpecification::load(&sources, stop)?;
+            let specification = &checked.specification;
+            if let Some(span) = specification
+                .mode_span
+                .filter(|_| spec.options.simulation.is_some())
+            {
+                let error =
+                    Diagnostic::unsupported(span, "TLCGet(\"config\").mode in a simulation");
+                return Err(specification.report_error(&error).into());
+            }
+            // A cycle of views need not be a cycle of states, so a second search checks liveness.
+            let is_second_search = spec.adjustments.orbit_count.is_some()
+                && !specification.temporal_properties.is_empty()
+                && spec.options.find_liveness_off_reason().is_none();
+            if is_second_search && !specification.list_hidden_variables().is_empty() {
+                let warning = "liveness needs a second search without the VIEW, which ends only if the model is then finite";
+                checked.outline.warnings.push(warning.to_owned());
+            }
             // A view identifies states for a search. Walks identify none.
             if spec.options.simulation.is_some() || spec.options.merges_no_states {
                 checked.specification.view = None;
-            } else if spec.options.view == Some(false) {
+            } else if spec.options.view == Some(false) || is_second_search {
                 checked.specification.remove_view();
             }
             // A step that changes only a hidden variable prevents such a deadlock.

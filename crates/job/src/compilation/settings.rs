@@ -33,24 +33,31 @@ pub struct Settings {
     /// Why `por` is not the reduction that was asked for.
     pub por_off_reason: Option<&'static str>,
     pub symmetry_off_reason: Option<&'static str>,
-    /// This search checks safety with symmetry, and the next one liveness without it.
+    /// This search checks safety with a symmetry or a view, and the next one liveness without those.
     pub defers_liveness: bool,
+    /// The line for which the search is a sequential one in the interpreter.
+    pub order_dependency: Option<String>,
+}
+
+impl RunOptions {
+    pub(crate) fn find_liveness_off_reason(&self) -> Option<&'static str> {
+        let reasons = [
+            (self.skip_liveness, "--skip-liveness was given"),
+            (
+                self.max_depth.is_some(),
+                "it cannot be decided under --max-depth",
+            ),
+            (self.witness.is_some(), "--witness was given"),
+        ];
+        reasons.into_iter().find(|it| it.0).map(|it| it.1)
+    }
 }
 
 impl Settings {
     pub fn resolve(model: &LoadedModel, spec: &RunSpec) -> Result<Self, JobError> {
         let (outline, options) = (model.get_outline(), &spec.options);
         refuse_unsound_options(options)?;
-        let liveness_off_reason = [
-            (options.skip_liveness, "--skip-liveness was given"),
-            (
-                options.max_depth.is_some(),
-                "it cannot be decided under --max-depth",
-            ),
-            (options.witness.is_some(), "--witness was given"),
-        ]
-        .into_iter()
-        .find_map(|(applies, reason)| applies.then(|| reason.to_owned()));
+        let liveness_off_reason = options.find_liveness_off_reason().map(str::to_owned);
         let mut liveness_kinds = vec![LivenessKind::StaysPossible; outline.liveness.len()];
         for property in model.get_oracle().list_properties() {
             if let Form::Temporal(_) = property.form {
@@ -80,6 +87,8 @@ impl Settings {
             por_off_reason: None,
             symmetry_off_reason: None,
             defers_liveness: false,
+            order_dependency: (model.get_source().find_order_dependency())
+                .filter(|_| options.simulation.is_none() && options.witness.is_none()),
         };
         if settings.checks_cycles() && options.por == PartialOrderReduction::Stubborn {
             (settings.por, settings.por_off_reason) =
@@ -96,11 +105,11 @@ impl Settings {
             (_, PartialOrderReduction::Stubborn) => Some("--por stubborn was given"),
             _ => spec.adjustments.orbit_count.map(|_| CYCLE_REASON),
         };
-        // Such a model canonicalizes its own states, so the engine cannot tell that they are orbits.
-        if settings.symmetry_off_reason.is_none()
-            && settings.checks_cycles()
-            && model.get_source().has_symmetry()
-        {
+        // Such a model identifies its own states, so the engine cannot tell that they are classes.
+        let source = model.get_source();
+        let has_classes = settings.symmetry_off_reason.is_none() && source.has_symmetry()
+            || source.has_removable_view();
+        if has_classes && settings.checks_cycles() && settings.order_dependency.is_none() {
             settings.liveness_off_reason = Some("it is checked once safety is verified".to_owned());
             settings.defers_liveness = true;
         }

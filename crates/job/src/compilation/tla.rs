@@ -6,7 +6,8 @@ use std::sync::Arc;
 use fleetcheck_engine::Summary;
 use fleetcheck_frontend::{
     Doubt, DoubtName, Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, MutationList,
-    Oracle, Outline, PrintedText, SetLayout, SourceError, SourceModel, Value, Violation,
+    Oracle, Outline, PrintedText, SequentialOptions, SequentialOutcome, SetLayout, SourceError,
+    SourceModel, Value, Violation,
 };
 use fleetcheck_model::{CancellationToken, FailureId, Instance, multiply_checksums};
 use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
@@ -64,6 +65,15 @@ impl SourceModel for TlaSource {
         self.frozen.is_some()
     }
 
+    fn has_removable_view(&self) -> bool {
+        !self
+            .checked
+            .specification
+            .list_hidden_variables()
+            .is_empty()
+            && !self.has_level_variable()
+    }
+
     fn is_machine_closed(&self, stop: &CancellationToken) -> bool {
         is_machine_closed(&self.checked.specification, stop)
     }
@@ -87,6 +97,24 @@ impl SourceModel for TlaSource {
     fn check_preconditions(&self, stop: &CancellationToken) -> Result<(), SourceError> {
         self.checked.check_assumptions(stop)?;
         self.checked.check_initial_predicate(stop)
+    }
+
+    fn find_order_dependency(&self) -> Option<String> {
+        let specification = &self.checked.specification;
+        let span = specification.find_order_dependency()?;
+        Some(format!(
+            "`{}` at {}",
+            specification.get_source_line(span),
+            specification.format_location(span)
+        ))
+    }
+
+    fn search_sequentially(
+        &self,
+        options: &SequentialOptions,
+        stop: &CancellationToken,
+    ) -> Result<SequentialOutcome, SourceError> {
+        self.checked.search_sequentially(options, stop)
     }
 
     fn list_postconditions(&self) -> Vec<&str> {
@@ -124,7 +152,13 @@ impl SourceModel for TlaSource {
         stop: &CancellationToken,
     ) -> Result<Lowered, SourceError> {
         let (checked, searched) = (&self.checked, self.get_searched_specification());
-        checked.check_assumptions(stop)?;
+        let empty = request.is_empty.then(|| Specification {
+            sources: searched.sources.clone(),
+            ..Specification::default()
+        });
+        if empty.is_none() {
+            checked.check_assumptions(stop)?;
+        }
         #[allow(clippy::needless_update, reason = "tests add fields")]
         let options = LoweringOptions {
             checks_liveness: request.checks_liveness,
@@ -147,19 +181,20 @@ impl SourceModel for TlaSource {
                 ..Instance::default()
             }
         };
-        let lowered = lower_specification(searched, &options, &name_rule).map_err(|error| {
-            // The lowering has no location for an error in the initial predicate.
-            let located = (error.span.is_none() && error.kind == ErrorKind::Invalid)
-                .then(|| checked.find_initial_error(stop));
-            located
-                .flatten()
-                .unwrap_or_else(|| checked.specification.report_error(&error))
-        })?;
+        let lowered = lower_specification(empty.as_ref().unwrap_or(searched), &options, &name_rule)
+            .map_err(|error| {
+                // The lowering has no location for an error in the initial predicate.
+                let located = (error.span.is_none() && error.kind == ErrorKind::Invalid)
+                    .then(|| checked.find_initial_error(stop));
+                located
+                    .flatten()
+                    .unwrap_or_else(|| checked.specification.report_error(&error))
+            })?;
         let has_keys = (lowered.get_model().get_description().key_word_count).is_some();
-        if request.checks_liveness && (has_keys || self.frozen.is_some()) {
+        if request.checks_liveness && !request.is_empty && (has_keys || self.frozen.is_some()) {
             let span = checked.specification.view.as_ref().map(|view| view.span);
-            let message = "liveness under a VIEW is not supported, because a cycle of views need \
-                not be a cycle of states; remove the VIEW, or give --skip-liveness";
+            let message = "liveness is not supported with TLCGet(\"level\"), because no cycle returns to a level; \
+                bound a variable instead, or give --skip-liveness";
             let error = Diagnostic::create(ErrorKind::Unsupported, span, message);
             return Err(checked.specification.report_error(&error));
         }

@@ -26,6 +26,9 @@ const UNDECIDED_REASON: &str =
 impl Job {
     /// Creates the result of a finished search. Replays its counterexample with the interpreter.
     pub fn finish(&self, summary: Summary) -> Result<RunResult, JobError> {
+        if let Some(cause) = &self.settings.order_dependency {
+            return self.search_sequentially(cause);
+        }
         let has_evaluations = summary.counterexample.is_some()
             || self.violating_prefix.is_some()
             || self.model.get_source().has_postcondition();
@@ -80,7 +83,7 @@ impl Job {
                 });
                 let reason = match is_undecided {
                     true => UNDECIDED_REASON,
-                    false => "liveness needs a search without symmetry",
+                    false => "liveness needs a search without any SYMMETRY or VIEW",
                 };
                 return self.request_restart(adjustments, reason);
             }

@@ -3,5 +3,6 @@
 pub(crate) mod counterexample;
 pub(crate) mod finish;
 pub(crate) mod incomplete;
+mod sequential;
 pub(crate) mod simulation;
 pub(crate) mod sources;

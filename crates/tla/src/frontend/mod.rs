@@ -10,6 +10,7 @@ mod outline;
 mod printing;
 mod ranges;
 mod refusal;
+mod sequential_search;
 mod values;
 mod widening;
 
@@ -37,6 +38,29 @@ pub struct CheckedSpecification {
     assumption_lines: OnceLock<IndexSet<String>>,
     /// What the postconditions have printed, once they were evaluated.
     postcondition_lines: OnceLock<IndexSet<String>>,
+}
+
+fn find_false_postcondition(
+    specification: &Specification,
+    interpreter: &Interpreter,
+) -> crate::Result<Option<Violation>> {
+    let failure = (specification.postconditions.iter())
+        .map(|Named { name, formula }| (name, interpreter.evaluate_predicate(formula, None, None)))
+        .find(|(_, result)| *result != Ok(true));
+    let (name, detail) = match failure {
+        None => return Ok(None),
+        Some((_, Err(error))) if error.is_limit() => return Err(error),
+        Some((name, result)) => (name, result.err().map(|error| error.message)),
+    };
+    let location = outline::declare_property(specification, name).location;
+    Ok(Some(Violation {
+        kind: PropertyKind::Assertion,
+        property: format!("the postcondition {name} does not hold"),
+        file: location.file,
+        line: Some(location.line),
+        detail,
+        ..Violation::default()
+    }))
 }
 
 impl CheckedSpecification {
@@ -103,28 +127,9 @@ impl CheckedSpecification {
         let specification = &self.specification.bind_counts(counts);
         let interpreter = Interpreter::with_cancellation_token(specification, stop.clone())
             .record_output(IndexSet::new());
-        let failure = (specification.postconditions.iter())
-            .map(|Named { name, formula }| {
-                (name, interpreter.evaluate_predicate(formula, None, None))
-            })
-            .find(|(_, result)| *result != Ok(true));
+        let result = find_false_postcondition(specification, &interpreter);
         _ = self.postcondition_lines.set(interpreter.take_output());
-        let (name, detail) = match failure {
-            None => return Ok(None),
-            Some((_, Err(error))) if error.is_limit() => {
-                return Err(specification.report_error(&error));
-            }
-            Some((name, result)) => (name, result.err().map(|error| error.message)),
-        };
-        let location = outline::declare_property(specification, name).location;
-        Ok(Some(Violation {
-            kind: PropertyKind::Assertion,
-            property: format!("the postcondition {name} does not hold"),
-            file: location.file,
-            line: Some(location.line),
-            detail,
-            ..Violation::default()
-        }))
+        result.map_err(|error| specification.report_error(&error))
     }
 
     /// Returns the first error in the initial predicate, or in a property of an initial state.

@@ -20,7 +20,7 @@ pub enum Refusal {
 /// Returns the first cause, and what the assumptions have printed.
 pub fn explain_refusal(sources: &Sources, stop: &CancellationToken) -> (Refusal, Vec<String>) {
     let specification = match load_sources(sources, stop) {
-        Ok(specification) => specification,
+        Ok(specification) => specification.bind_registers(),
         Err(error) => return (Refusal::Loading(error), Vec::new()),
     };
     let interpreter = Interpreter::with_cancellation_token(&specification, stop.clone())

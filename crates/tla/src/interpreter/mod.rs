@@ -12,6 +12,7 @@ mod expressions;
 mod functions;
 mod guarded_calls;
 mod logged_arguments;
+mod registers;
 mod set_cache;
 mod sets;
 pub(crate) mod steps;
@@ -48,6 +49,8 @@ pub struct Interpreter<'a> {
     stop: CancellationToken,
     /// If given, records what is printed.
     output: Option<Mutex<text::Output>>,
+    /// Only a specification from [`Specification::bind_registers`] uses them.
+    registers: parking_lot::Mutex<registers::Registers>,
     /// If given, records the values of these sets of bounds.
     recorded_sets: Option<parking_lot::Mutex<RecordedSets>>,
 }
@@ -77,6 +80,7 @@ impl<'a> Interpreter<'a> {
             callers: (specification.definitions.iter().map(|_| OnceLock::new())).collect(),
             stop,
             output: None,
+            registers: Default::default(),
             recorded_sets: None,
         }
     }
@@ -103,6 +107,10 @@ impl<'a> Interpreter<'a> {
             })),
             ..self
         }
+    }
+
+    pub(crate) fn lock_registers(&self) -> parking_lot::MutexGuard<'_, registers::Registers> {
+        self.registers.lock()
     }
 
     fn lock_output(&self) -> Option<MutexGuard<'_, text::Output>> {

@@ -3,6 +3,8 @@
 use std::collections::HashSet;
 use std::rc::Rc;
 
+use itertools::Itertools;
+
 use super::Resolver;
 use super::constant_levels::has_nonconstant_operator;
 use super::expressions::{RecursiveDeclarations, resolve_expression, resolve_operator};
@@ -180,7 +182,9 @@ impl<'a> ModuleBuilder<'a, '_> {
         match unit {
             Unit::Constants(constants) => (constants.iter())
                 .try_for_each(|constant| self.add_parameter(&constant.name, Some(constant.arity))),
-            Unit::Variables(names) => names.iter().try_for_each(|it| self.add_parameter(it, None)),
+            // TLC accepts a name that a declaration repeats.
+            Unit::Variables(names) => (names.iter().unique_by(|it| &it.text))
+                .try_for_each(|it| self.add_parameter(it, None)),
             Unit::Recursive(operators) => operators.iter().try_for_each(|operator| {
                 let signature = operator.find_recursive_signature(self.units);
                 let (id, binding) = self.declare(&operator.name, &signature)?;

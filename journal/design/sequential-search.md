@@ -1,0 +1,29 @@
+# A sequential search for `TLCGet` and `TLCSet`
+
+## Problem
+
+All 27 public trace-validation configurations of a sample were refused. They accept a log through a register, through `TLCSet("exit", TRUE)`, or by testing that TLC's queue is never empty.
+Those values depend on the order of the search, and the engine has none within a level.
+
+| Option | Result |
+|---|---|
+| Recognize the idioms, such as a maximum in a register, and merge them across threads | Each of four public specifications has another idiom, and one steers its steps by a register. A wrong match would be a wrong verdict. |
+| Give the engine a sequential mode | Tables and trees assume that a step is a function of its state. |
+| Search in the client, only for `tlc` | No saved result, and `check` would still refuse |
+| **The compiled model is empty, and the member that concludes the run searches in the interpreter** | Chosen. The log, deadlines, reuse and clusters work unchanged. It has no progress and no checkpoint, and such searches are small. |
+
+The choice is static, so a register in a branch that is never taken also selects it. Trying the engine first would lose its time whenever the register is reached late.
+
+## TLC's order
+
+For each successor TLC evaluates the constraints, inserts the state, tests the invariants if it is new, tests the action properties, and then queues it. The predicates of a temporal property are evaluated once all
+successors are queued, on those and on the state itself. That is why an empty queue shows in `[](P => []Q)`. With this order, the counts of etcd's and another trace specification, of CCF's model and of `DieHardest` equal TLC's,
+the last one even at its violation (11,566).
+
+`"exit"` is TLC's success, but leaves states unexplored, so it is a doubt.
+
+## Liveness under a `VIEW`
+
+It was refused. It now takes the path of a `SYMMETRY`: safety with the view, which gives TLC's count, and then everything without it. Keeping a proved view for liveness is unsound:
+under `WF_vars(Next)`, a step that changes only a hidden variable can repeat forever, and becomes stuttering once that variable is frozen.
+The cost is that one of the three public specifications is infinite without its view, so its check no longer ends.

@@ -27,7 +27,11 @@ function updateAttributes(element, source) {
  * @returns {string} A key that is equal for the old and the new version of a node.
  */
 function getNodeKey(node) {
-  return node instanceof Element ? `${node.nodeName}#${node.id}` : node.nodeName;
+  if (!(node instanceof Element)) {
+    return node.nodeName;
+  }
+  const key = node.getAttribute("data-key") ?? node.getAttribute("data-fact") ?? node.id;
+  return `${node.nodeName}#${key}`;
 }
 
 /**
@@ -102,19 +106,36 @@ function arrangeChildren(parent, children) {
 }
 
 /**
- * Runs `update`. If the user has scrolled to the lists, they keep their position on the screen.
+ * @param {Element} element
+ * @returns {number} The height of its part on the screen, in pixels.
+ */
+function getVisibleHeight(element) {
+  const { top, bottom } = element.getBoundingClientRect();
+  return Math.min(bottom, innerHeight) - Math.max(top, 0);
+}
+
+/**
+ * Runs `update`. The section that the user reads keeps its position on the screen. That is the one with the
+ * selection, or else the most visible one that remains.
  * @param {() => void} update
  * @returns {void}
  */
-function keepListPosition(update) {
-  const lists = document.querySelector("#lists");
-  const top = lists?.getBoundingClientRect().top ?? innerHeight;
-  const isAnchored = scrollY > 0 && top < innerHeight;
-  document.documentElement.style.overflowAnchor = isAnchored ? "none" : "";
+function keepScrollPosition(update) {
+  const selectedNode = getSelection()?.anchorNode ?? null;
+  const sections = [...document.querySelectorAll("main > .active, #lists, #nodes")]
+    .filter((element) => scrollY > 0 && getVisibleHeight(element) > 0)
+    .map((element) => ({
+      element,
+      top: element.getBoundingClientRect().top,
+      rank: element.contains(selectedNode) ? innerHeight + 1 : getVisibleHeight(element),
+    }))
+    .sort((left, right) => right.rank - left.rank);
+  document.documentElement.style.overflowAnchor = "none";
   update();
-  if (lists && isAnchored) {
-    const offset = scrollY + lists.getBoundingClientRect().top - top;
-    // The part below the lists can shrink, which must not limit the offset.
+  const anchor = sections.find(({ element }) => element.parentElement?.matches("body main"));
+  if (anchor) {
+    const offset = scrollY + anchor.element.getBoundingClientRect().top - anchor.top;
+    // The part below the anchor can shrink, which must not limit the offset.
     document.documentElement.style.minHeight = `${offset + innerHeight}px`;
     scrollTo(scrollX, offset);
   } else {
@@ -130,7 +151,7 @@ async function updatePage() {
     .catch(() => null);
   const main = document.querySelector("main");
   if (main && source) {
-    keepListPosition(() => updateNode(main, source));
+    keepScrollPosition(() => updateNode(main, source));
   }
   document.querySelector("#offline")?.toggleAttribute("hidden", source !== null);
   setTimeout(updatePage, UPDATE_INTERVAL_MS);

@@ -142,6 +142,8 @@ pub struct Heartbeat {
     /// On the sender's clock; the acknowledgment returns it.
     pub sent_at: Duration,
     pub cpu_time: Duration,
+    /// Of the process.
+    pub memory_bytes: u64,
     pub round_trip_time: Duration,
     /// One entry per run of which the worker is a member, oldest first.
     pub runs: Vec<RunMetrics>,

@@ -107,6 +107,8 @@ pub enum WorkerState {
 pub struct WorkerMetrics {
     pub owned_state_count: u128,
     pub memory_bytes: u64,
+    /// The limit of the run on this worker, or 0.
+    pub memory_limit: u64,
     pub disk_bytes: u64,
     pub disk_limit: u64,
     /// Bytes of batches and stolen chunks, forwarded ones included.
@@ -216,6 +218,16 @@ impl EvictionCause {
             self,
             Self::ConnectionClosed | Self::HeartbeatTimeout | Self::Shutdown
         )
+    }
+}
+
+impl WorkerStatus {
+    /// Returns the limit that applies to `metrics.memory_bytes`: that of its run, if that is lower than its own.
+    pub fn get_effective_memory_limit(&self) -> u64 {
+        match self.metrics.memory_limit {
+            limit @ 1.. if self.state == WorkerState::Active => limit.min(self.memory_limit),
+            _ => self.memory_limit,
+        }
     }
 }
 

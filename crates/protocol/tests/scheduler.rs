@@ -104,6 +104,7 @@ impl Harness {
                 let heartbeat = Heartbeat {
                     sent_at: self.now,
                     cpu_time: self.now,
+                    memory_bytes: 77,
                     round_trip_time: Duration::ZERO,
                     runs: Vec::new(),
                 };
@@ -437,12 +438,21 @@ fn a_worker_does_not_show_the_states_of_a_run_that_it_has_left() {
     let heartbeat = Heartbeat {
         sent_at: harness.now,
         cpu_time: harness.now,
+        memory_bytes: 0,
         round_trip_time: Duration::ZERO,
         runs: runs.into(),
     };
     harness.send_message(0, WorkerMessage::Heartbeat(heartbeat.into()));
     let worker = &harness.scheduler.get_status(harness.now, None).workers[0];
     assert_eq!((worker.runs[0], worker.metrics.owned_state_count), (1, 7));
+    // These heartbeats have no run.
+    harness.advance_seconds(1);
+    assert_eq!(
+        harness.scheduler.get_status(harness.now, None).workers[0]
+            .metrics
+            .memory_bytes,
+        77
+    );
 }
 
 #[test]

@@ -187,7 +187,9 @@ async fn run_ticks(driver: Arc<Driver>) {
     loop {
         let cpu_time =
             Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        let memory_bytes = fleetcheck_engine::measure_anonymous_bytes();
         let interval = driver.handle_input(|state, now| {
+            state.machine.memory_bytes = memory_bytes;
             state.machine.handle_tick(now, cpu_time);
             state.links.close_unused_links(now);
             state.tick_interval = state.machine.get_tick_interval();

@@ -1,7 +1,7 @@
 //! The history of faults and recovery. A leader knows only the events of its own term, so this
 //! collects those of every leader, and adds the nodes that go down or come back.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use fleetcheck_cluster::api::{ClusterStatus, MemberStatus};
@@ -28,8 +28,19 @@ pub struct FaultHistory {
     last_event: Option<(u64, u64)>,
     down_nodes: BTreeSet<NodeId>,
     is_unavailable: bool,
-    /// The runs that have lost a worker or their leader, and have not recovered yet.
-    interrupted_runs: BTreeSet<RunId>,
+    /// By unfinished run that has lost a worker or its leader.
+    pub costs: BTreeMap<RunId, FaultCost>,
+}
+
+#[derive(Default)]
+pub struct FaultCost {
+    pub fault_count: usize,
+    /// The sum of the recoveries that have ended.
+    pub recovery_time: Duration,
+    /// When the recovery began, on the caller's clock, if the run has not recovered yet.
+    pub interrupted_at_seconds: Option<f64>,
+    /// The ids of the entries for the faults of that recovery.
+    entry_ids: Vec<u64>,
 }
 
 impl FaultHistory {
@@ -43,7 +54,9 @@ impl FaultHistory {
                 .queue
                 .iter()
                 .filter(|run| run.started_at_ms.is_some());
-            self.interrupted_runs.extend(started.map(|run| run.id));
+            for run in started {
+                self.record_interruption(run.id, now.as_secs_f64());
+            }
         }
         for event in &status.live.events {
             let position = Some((status.leader.term, event.sequence));
@@ -55,6 +68,7 @@ impl FaultHistory {
         for member in &status.members {
             self.record_member(member, now);
         }
+        (self.costs).retain(|id, _| status.queue.iter().any(|run| run.id == *id));
     }
 
     /// Records that no leader answered, once per outage.
@@ -64,29 +78,64 @@ impl FaultHistory {
         }
     }
 
+    fn record_interruption(&mut self, run: RunId, time_seconds: f64) -> &mut FaultCost {
+        let cost = self.costs.entry(run).or_default();
+        cost.fault_count += 1;
+        cost.interrupted_at_seconds.get_or_insert(time_seconds);
+        cost
+    }
+
+    /// Adds the `duration` of a recovery to the entries of its faults.
+    fn record_recovery(&mut self, run: RunId, duration: Duration) {
+        let cost = self.costs.entry(run).or_default();
+        (cost.recovery_time, cost.interrupted_at_seconds) = (cost.recovery_time + duration, None);
+        let ids = std::mem::take(&mut cost.entry_ids);
+        let suffix = match ids.len() {
+            1 => format!(", which paused it for {duration:.1?}"),
+            count => format!(", one of {count} faults that paused it for {duration:.1?}"),
+        };
+        let entries = self.entries.iter_mut().filter(|it| ids.contains(&it.id));
+        entries.for_each(|it| it.description += &suffix);
+    }
+
     fn record_event(&mut self, event: &Event, leader: NodeId, now: Duration) {
-        let description = match (&event.kind, event.run) {
+        let time_seconds = now.as_secs_f64() - event.age.as_secs_f64();
+        let cost = event.run.and_then(|run| self.costs.get(&run));
+        let is_interrupted = cost.is_some_and(|it| it.interrupted_at_seconds.is_some());
+        let mut description = event.to_string();
+        match (&event.kind, event.run) {
             (EventKind::LeaderElected { term }, _) => {
-                format!("node {leader} leads from term {term}")
+                description = format!("node {leader} leads from term {term}")
             }
-            (EventKind::WorkerEvicted { .. }, run) => {
-                self.interrupted_runs.extend(run);
-                event.to_string()
+            (EventKind::WorkerEvicted { .. }, Some(run)) => {
+                let id = self.entry_count;
+                self.record_interruption(run, time_seconds)
+                    .entry_ids
+                    .push(id);
             }
-            // The list of runs shows how each one ended.
-            (EventKind::RunEnded, run) => {
-                return self.interrupted_runs.retain(|&it| Some(it) != run);
+            (EventKind::Recovered { duration }, Some(run)) if is_interrupted => {
+                self.record_recovery(run, *duration)
+            }
+            (EventKind::EpochAdopted { .. }, Some(run)) if is_interrupted => {
+                self.record_recovery(run, Duration::ZERO)
             }
             // A healthy run also changes its workers, which is routine.
-            (_, Some(run)) if !self.interrupted_runs.contains(&run) => return,
-            (EventKind::Recovered { .. } | EventKind::EpochAdopted { .. }, Some(run)) => {
-                self.interrupted_runs.remove(&run);
-                event.to_string()
-            }
-            _ => event.to_string(),
-        };
-        let is_fault = matches!(event.kind, EventKind::WorkerEvicted { .. });
-        let time_seconds = now.as_secs_f64() - event.age.as_secs_f64();
+            (
+                EventKind::EpochStarted { .. }
+                | EventKind::EpochAdopted { .. }
+                | EventKind::WorkerJoined { .. }
+                | EventKind::Recovered { .. }
+                | EventKind::RunSuspended,
+                _,
+            ) if !is_interrupted => return,
+            // The list of runs shows how each one ended.
+            (EventKind::RunEnded, _) => return,
+            _ => {}
+        }
+        let is_fault = matches!(
+            event.kind,
+            EventKind::WorkerEvicted { .. } | EventKind::RunRepeated { .. }
+        );
         self.add_entry(time_seconds, description, is_fault);
     }
 

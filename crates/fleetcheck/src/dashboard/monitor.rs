@@ -13,9 +13,10 @@ use fleetcheck_cluster::{NodeId, RunId};
 use itertools::Itertools;
 
 use super::faults::FaultHistory;
+use crate::console::HumanCount;
 use crate::output::text::format_headline;
 use crate::output::values::list_changed_options;
-use crate::progress::ProgressHistory;
+use crate::progress::{ProgressHistory, format_forecast};
 
 /// The most queued runs that are listed, and the most that have ended.
 const LISTED_RUN_COUNT: usize = 30;
@@ -44,6 +45,8 @@ pub struct Monitor {
     pub runs: Vec<ListedRun>,
     /// By unfinished run.
     pub progress: BTreeMap<RunId, ProgressHistory>,
+    /// By unfinished run, its last rate and forecast, which a recovery has none of.
+    pub forecasts: BTreeMap<RunId, String>,
     pub faults: FaultHistory,
     /// The last answer of a leader.
     pub last_status: Option<ClusterStatus>,
@@ -66,6 +69,7 @@ impl Monitor {
             start_time: Instant::now(),
             runs: Vec::new(),
             progress: BTreeMap::new(),
+            forecasts: BTreeMap::new(),
             faults: FaultHistory::default(),
         }
     }
@@ -82,10 +86,18 @@ impl Monitor {
         let status = status.inspect_err(|_| self.faults.record_outage(now))?;
         self.faults.record_status(&status, now);
         (self.progress).retain(|&id, _| is_unfinished(&status, id));
+        (self.forecasts).retain(|&id, _| is_unfinished(&status, id));
         // A new leader has no progress until a worker reports it.
         for run in (status.live.runs.iter()).filter(|run| run.progress.state_count > 0) {
             let history = self.progress.entry(run.run).or_default();
             history.record_progress(&run.progress, now);
+            if let Some((rate, forecast)) = history
+                .compute_rate()
+                .zip(format_forecast(&run.progress, history))
+            {
+                let text = format!("{} states per second, {forecast}", HumanCount(rate));
+                self.forecasts.insert(run.run, text);
+            }
         }
         self.last_status = Some(status.clone());
         Ok(status)

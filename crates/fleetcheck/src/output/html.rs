@@ -51,7 +51,7 @@ pub fn render_facts(facts: &[Fact]) -> Markup {
     html! {
         dl {
             @for (label, values) in facts.iter().filter(|(_, values)| !values.is_empty()) {
-                dt { (label) }
+                dt data-key=(label) { (label) }
                 dd data-fact=(label) { @for value in values { div { (value) } } }
             }
         }

@@ -81,8 +81,20 @@ fn list_locations(violation: &Violation) -> IndexSet<Location<'_>> {
     violation.trace.iter().map(get_location).collect()
 }
 
+/// Beside the lanes of processes, the actions that name none share this lane.
+const OTHER_LANE: &str = "other";
+
 fn list_actors(violation: &Violation) -> IndexSet<&str> {
-    (violation.trace[1..].iter().map(|step| &*step.actor)).collect()
+    let names_process = |step: &TraceStep| step.parameters.iter().any(|it| it.value == step.actor);
+    let has_processes = violation.trace.iter().any(names_process);
+    let lanes =
+        violation.trace[1..]
+            .iter()
+            .map(|step| match has_processes && step.actor == step.rule {
+                true => OTHER_LANE,
+                false => &*step.actor,
+            });
+    lanes.collect()
 }
 
 /// Renders one row per step and one lane per actor.
@@ -101,7 +113,10 @@ fn render_timeline(violation: &Violation) -> Markup {
 /// Renders the row of a step in the timeline. It starts in its lane and is two wide.
 fn render_card(violation: &Violation, index: usize, actors: &IndexSet<&str>) -> Markup {
     let step = &violation.trace[index];
-    let lane = actors.get_index_of(&*step.actor).filter(|_| index > 0);
+    let lane = (actors
+        .get_index_of(&*step.actor)
+        .or(actors.get_index_of(OTHER_LANE)))
+    .filter(|_| index > 0);
     let loop_notes = describe_loop(violation).filter(|notes| notes.start_index == index);
     html! {
         a.step.repeated[violation.loop_start.is_some_and(|start| index > start)] href={ "#step-" (index) } {

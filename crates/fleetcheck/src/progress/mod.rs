@@ -11,10 +11,11 @@ use fleetcheck_cluster::NodeId;
 use fleetcheck_cluster::log::Run;
 use fleetcheck_engine::{Execution, Progress, Space, WalkProgress};
 use fleetcheck_job::{Doubt, escape_controls};
-use fleetcheck_protocol::status::{LiveStatus, WorkerMetrics, WorkerState};
+use fleetcheck_protocol::status::{LiveStatus, WorkerState, WorkerStatus};
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 
 pub use self::history::{ProgressHistory, Sample};
+pub use self::usage::{format_usage, list_usages};
 use crate::console::HumanCount;
 use crate::console::print_stderr;
 
@@ -182,13 +183,7 @@ pub fn summarize_run(run: &Run, live: &LiveStatus) -> (Progress, ClusterProgress
         );
     };
     let workers = (live.workers.iter()).filter(|worker| worker.state == WorkerState::Active);
-    let progress = Progress {
-        memory_limit: (workers.clone()).fold(0, |sum, it| it.memory_limit.saturating_add(sum)),
-        ..add_worker_usage(
-            &active.progress,
-            workers.clone().map(|worker| &worker.metrics),
-        )
-    };
+    let progress = add_worker_usage(&active.progress, workers.clone());
     let memory_usages = workers.map(|worker| (worker.node, worker.metrics.memory_bytes));
     let cluster = ClusterProgress {
         fullest_node: memory_usages.max_by_key(|&(_, memory_bytes)| memory_bytes),
@@ -198,14 +193,17 @@ pub fn summarize_run(run: &Run, live: &LiveStatus) -> (Progress, ClusterProgress
 }
 
 /// Returns `progress` with the memory and disk of all `workers`, instead of those of one.
-fn add_worker_usage<'a>(
+pub fn add_worker_usage<'a>(
     progress: &Progress,
-    workers: impl Iterator<Item = &'a WorkerMetrics> + Clone,
+    workers: impl Iterator<Item = &'a WorkerStatus> + Clone,
 ) -> Progress {
+    let sum =
+        |select: fn(&WorkerStatus) -> u64| workers.clone().map(select).fold(0, u64::saturating_add);
     Progress {
-        memory_bytes: workers.clone().map(|metrics| metrics.memory_bytes).sum(),
-        disk_bytes: workers.clone().map(|metrics| metrics.disk_bytes).sum(),
-        disk_limit: workers.fold(0, |sum, metrics| metrics.disk_limit.saturating_add(sum)),
+        memory_bytes: sum(|it| it.metrics.memory_bytes),
+        memory_limit: sum(WorkerStatus::get_effective_memory_limit),
+        disk_bytes: sum(|it| it.metrics.disk_bytes),
+        disk_limit: sum(|it| it.metrics.disk_limit),
         ..progress.clone()
     }
 }
@@ -328,7 +326,7 @@ fn format_progress(
     if let Some(forecast) = format_forecast(progress, history) {
         text += &format!(", {forecast}");
     }
-    for usage in usage::list_usages(progress) {
+    for usage in list_usages(progress) {
         text += &format!(", {usage}");
     }
     if let Some(cluster) = cluster {
@@ -342,14 +340,26 @@ fn format_progress(
 
 #[cfg(test)]
 mod tests {
+    use fleetcheck_protocol::status::WorkerMetrics;
+
     use super::*;
 
     #[test]
     fn memory_and_disk_are_the_totals_of_all_workers() {
-        let workers = [1, 2].map(|factor| WorkerMetrics {
-            memory_bytes: 10 * factor,
-            disk_bytes: 100 * factor,
-            ..WorkerMetrics::default()
+        let workers = [1, 2].map(|factor| WorkerStatus {
+            node: 0,
+            address: String::new(),
+            token: None,
+            state: WorkerState::Active,
+            runs: Vec::new(),
+            thread_count: 1,
+            memory_limit: 50,
+            metrics: WorkerMetrics {
+                memory_bytes: 10 * factor,
+                memory_limit: 40 * factor,
+                disk_bytes: 100 * factor,
+                ..WorkerMetrics::default()
+            },
         });
         let progress = add_worker_usage(
             &Progress {
@@ -359,6 +369,7 @@ mod tests {
             workers.iter(),
         );
         assert_eq!((progress.memory_bytes, progress.disk_bytes), (30, 300));
+        assert_eq!(progress.memory_limit, 90);
     }
 
     #[test]

@@ -12,7 +12,7 @@ fn estimate_growth(progress: &Progress) -> Option<f64> {
     Some(1.0 + remaining_count as f64 / progress.expanded_entry_count as f64)
 }
 
-fn format_usage(bytes: u64, limit: u64) -> String {
+pub fn format_usage(bytes: u64, limit: u64) -> String {
     match limit {
         0 => HumanBytes(bytes).to_string(),
         _ => format!("{} of {}", HumanBytes(bytes), HumanBytes(limit)),

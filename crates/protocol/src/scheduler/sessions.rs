@@ -156,6 +156,7 @@ pub fn receive_heartbeat(
     (context.outputs).push(SchedulerOutput::Send(worker, acknowledgment));
     context.suspicion.record_message(entry, now);
     entry.metrics.cpu_time = heartbeat.cpu_time;
+    entry.metrics.memory_bytes = heartbeat.memory_bytes;
     entry.metrics.round_trip_time = heartbeat.round_trip_time;
     entry.timeouts = Timeouts::for_worker_count(worker_count);
     (entry.memory_bytes, entry.disk_bytes) = (0, 0);

@@ -43,6 +43,8 @@ pub struct WorkerMachine {
     hello: Hello,
     now: Duration,
     cpu_time: Duration,
+    /// The memory of the process, which heartbeats report.
+    pub memory_bytes: u64,
     updated_at: Duration,
     session: Option<Session>,
     /// The epoch of the last directive.
@@ -67,6 +69,7 @@ impl WorkerMachine {
             },
             now: Duration::ZERO,
             cpu_time: Duration::ZERO,
+            memory_bytes: 0,
             updated_at: Duration::ZERO,
             session: None,
             epoch: 0,
@@ -344,6 +347,7 @@ impl WorkerMachine {
         let heartbeat = Heartbeat {
             sent_at: self.now,
             cpu_time: self.cpu_time,
+            memory_bytes: self.memory_bytes,
             round_trip_time: session.round_trip_time,
             runs: (self.slots.values_mut().filter_map(RunSlot::sample_metrics)).collect(),
         };

@@ -359,6 +359,7 @@ impl RunSlot {
         let metrics = &mut self.effects.metrics;
         metrics.owned_state_count = progress.owned_state_count;
         metrics.memory_bytes = progress.memory_bytes;
+        metrics.memory_limit = progress.memory_limit;
         metrics.disk_bytes = progress.disk_bytes;
         metrics.disk_limit = progress.disk_limit;
         Some(progress)

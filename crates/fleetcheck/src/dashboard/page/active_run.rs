@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use fleetcheck_cluster::RunId;
 use fleetcheck_protocol::status::{LevelTiming, LiveStatus, RunStatus};
 use indicatif::HumanBytes;
 use itertools::Itertools;
@@ -12,8 +13,8 @@ use crate::dashboard::monitor::{ListedRun, Monitor};
 use crate::output::facts::Fact;
 use crate::output::html::render_facts;
 use crate::progress::{
-    ProgressHistory, Sample, format_duration, format_finding, format_forecast, get_early_violation,
-    get_simulation_progress, list_execution_details,
+    ProgressHistory, Sample, add_worker_usage, format_duration, format_finding, format_forecast,
+    get_early_violation, get_simulation_progress, list_execution_details, list_usages,
 };
 
 const SHOWN_LEVEL_COUNT: usize = 12;
@@ -27,7 +28,10 @@ pub fn render_progress(run: &ListedRun, monitor: &Monitor, live: &LiveStatus) ->
     }
     let status = status.filter(|status| status.progress.state_count > 0);
     let Some((status, history)) = status.zip(monitor.progress.get(&id)) else {
-        return html! { p { "Its workers have not reported progress yet." } };
+        return html! {
+            p { "Its workers have not reported progress yet." }
+            (render_facts(&list_fault_facts(id, monitor)))
+        };
     };
     html! {
         @if let Some(violation) = get_early_violation(&status.progress) {
@@ -37,7 +41,7 @@ pub fn render_progress(run: &ListedRun, monitor: &Monitor, live: &LiveStatus) ->
             p { "An earlier search of this run found " (HumanCount(run.summary.states)) " states. These figures are of the current one." }
         }
         div.columns {
-            (render_facts(&list_search_facts(status, history)))
+            (render_facts(&[list_search_facts(status, history, live), list_fault_facts(id, monitor)].concat()))
             (render_chart(history.get_samples()))
         }
         details { summary { "Where the time of the recent levels went" } (render_levels(&status.levels)) }
@@ -57,8 +61,31 @@ fn list_simulation_facts(run: &RunStatus) -> Option<Vec<Fact>> {
     Some(facts.map(|(label, value)| (label, vec![value])).into())
 }
 
-fn list_search_facts(run: &RunStatus, history: &ProgressHistory) -> Vec<Fact> {
-    let progress = &run.progress;
+fn list_fault_facts(id: RunId, monitor: &Monitor) -> Vec<Fact> {
+    let Some(cost) = monitor.faults.costs.get(&id) else {
+        return Vec::new();
+    };
+    let total = format!(
+        "{}, which have paused it for {:.1?}",
+        cost.fault_count, cost.recovery_time
+    );
+    let recovery = cost
+        .interrupted_at_seconds
+        .into_iter()
+        .flat_map(|start_seconds| {
+            let duration = format_duration(monitor.get_time().as_secs_f64() - start_seconds);
+            let forecast = monitor
+                .forecasts
+                .get(&id)
+                .map(|it| format!("last forecast: {it}"));
+            [format!("for {duration}")].into_iter().chain(forecast)
+        });
+    vec![("recovering", recovery.collect()), ("faults", vec![total])]
+}
+
+fn list_search_facts(run: &RunStatus, history: &ProgressHistory, live: &LiveStatus) -> Vec<Fact> {
+    let members = live.workers.iter().filter(|it| it.runs.contains(&run.run));
+    let progress = &add_worker_usage(&run.progress, members);
     let rate = history.compute_rate();
     let rate = rate.map(|rate| format!("{} states per second", HumanCount(rate)));
     let finding = format_finding(progress).unwrap_or_else(|| "no violation".to_owned());
@@ -83,6 +110,7 @@ fn list_search_facts(run: &RunStatus, history: &ProgressHistory) -> Vec<Fact> {
             "forecast",
             Vec::from_iter(format_forecast(progress, history)),
         ),
+        ("memory and disk", list_usages(progress)),
         ("so far", Vec::from_iter(finding)),
         (
             "search",
@@ -130,7 +158,7 @@ fn render_levels(levels: &[LevelTiming]) -> Markup {
                 }
             } }
             @for level in levels.iter().rev().take(SHOWN_LEVEL_COUNT) {
-                tr {
+                tr data-key={ (level.phase) (level.depth) } {
                     td { (level.phase) }
                     td.number { (level.depth) }
                     (render_time(level.wall_time))

@@ -65,6 +65,8 @@ fn live_page_keeps_runs_and_faults_through_lost_nodes_and_a_restart() {
     kill_node(&sandbox, 6);
     browser.wait_for_text("#events", "worker 6 evicted");
     browser.wait_for_text("#health", "Down: worker 6");
+    browser.wait_for_text("#events", "paused it for");
+    browser.wait_for_text(".active [data-fact=faults]", "which have paused it");
     let leader = run("cluster status --json", 0).parse_json()["leader"]["node_id"].take();
     kill_node(&sandbox, leader.as_u64().unwrap() as usize);
     browser.wait_for_text("#health", &format!("Down: coordinator {leader}, worker 6"));
@@ -190,4 +192,32 @@ fn selected_figure_stays_selected_when_it_changes() {
         "",
     );
     assert_eq!(texts[0], texts[1]);
+}
+
+#[test]
+#[ignore = "needs Chromium"]
+fn a_run_shows_its_own_limits_and_stays_in_place_when_another_starts() {
+    const GET_POSITION: &str =
+        "return Math.round(document.getElementById('run-1').getBoundingClientRect().top)";
+    let sandbox = Sandbox::new(LONG_RUNNING);
+    let (_launcher, url) = start_cluster(&sandbox, "--workers 2");
+    let submit =
+        |options: &str| sandbox.run_command(&format!("submit model.m {CLUSTER} {options}"), 0);
+    let browser = Browser::start();
+    browser.set_viewport((1280, 600));
+    browser.open_url(&url);
+    wait_until(|| {
+        let text = browser.get_text("#node-3 [data-key=memory]");
+        text.contains(" of ") && !text.contains(" 0 B of")
+    });
+    submit("--memory-limit 300MiB --disk-limit 1GiB");
+    browser.wait_for_text("#run-1 [data-fact='memory and disk']", " of ");
+    browser.wait_for_text("#nodes [data-key=memory]", "of 300.00 MiB");
+    browser.wait_for_text("#nodes [data-key=disk]", "of 1.00 GiB");
+    browser.run_script("document.getElementById('run-1').scrollIntoView()", "");
+    let expected = browser.run_script(GET_POSITION, "").as_i64().unwrap();
+    submit("--const MULTIPLIER=16807");
+    browser.wait_for_text("#run-2 [data-fact=rate]", "states per second");
+    let actual = browser.run_script(GET_POSITION, "").as_i64().unwrap();
+    assert!(actual.abs_diff(expected) <= 2, "{actual} after {expected}");
 }

@@ -79,6 +79,9 @@ pub fn apply_config(
     let mut invariants = get_list(&config.invariants, Level::State)?;
     for name in &config.invariants {
         if let Ok(formula) = get_formula(name, Level::Constant)
+            && specification
+                .find_used_node([&formula], specification.create_register_test())
+                .is_none()
             && !interpreter.evaluate_predicate(&formula, None, None)?
         {
             let message = format!(

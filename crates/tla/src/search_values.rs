@@ -108,7 +108,7 @@ impl Specification {
     }
 
     /// Returns the test for a call of a register operator that has no constant value.
-    fn create_register_test(&self) -> impl Fn(&Expr) -> bool + use<> {
+    pub(crate) fn create_register_test(&self) -> impl Fn(&Expr) -> bool + use<> {
         let ids = REGISTER_OPERATORS
             .map(|it| self.find_builtin_definitions(it))
             .concat();

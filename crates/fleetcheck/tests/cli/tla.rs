@@ -137,7 +137,7 @@ fn liveness_is_checked_without_the_symmetry_and_the_view() {
     );
     write_config("VIEW Summary PROPERTY HasRoom");
     let result = check_queue(&sandbox, "", 0);
-    assert_eq!([&result["states"], &result["concrete_states"]], [4, 189]);
+    assert_eq!([&result["states"], &result["concrete_states"]], [3, 189]);
     assert_eq!(result["properties_not_checked"], json!([]));
     write_config("VIEW Summary PROPERTY IsFair");
     assert_eq!(

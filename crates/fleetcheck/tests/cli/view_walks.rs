@@ -429,7 +429,7 @@ Live == <>(x = 2)
     );
     let output = Output::from(sandbox.create_command("check Level.tla").output().unwrap());
     assert!(
-        !output.stderr.contains("remove the VIEW"),
+        !output.stderr.contains("liveness is not supported"),
         "the check is refused"
     );
     assert_eq!(output.exit_code, 0, "{output:?}");

@@ -30,13 +30,16 @@ struct Step {
     target: State,
 }
 
+/// The index of a target, the step to it, and the values of the premise and the conclusion there.
+type LabeledEdge = (usize, Option<ActionLabel>, [bool; 2]);
+
 /// `[](P => []Q)`. The premise holds where none of the `escapes` has its expected value.
 struct StableProperty<'a> {
     name: &'a str,
     escapes: Vec<(&'a Expr, bool)>,
     conclusion: &'a Expr,
-    /// By source, from the initial states on: each target, with the values of the premise and the conclusion.
-    edges: Vec<Vec<(usize, Option<ActionLabel>, [bool; 2])>>,
+    /// By source, from the initial states on.
+    edges: Vec<Vec<LabeledEdge>>,
 }
 
 struct Search<'a> {
@@ -130,7 +133,7 @@ fn list_permutations(specification: &Specification) -> Result<Vec<HashMap<Symbol
                 format!("a SYMMETRY of over {MAX_GROUP_SIZE} permutations in a sequential search");
             return Err(Diagnostic::unsupported(
                 specification.symmetry_span,
-                &feature,
+                feature,
             ));
         }
         index += 1;

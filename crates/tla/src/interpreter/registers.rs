@@ -67,7 +67,7 @@ pub fn read_register(
     match statistic.or(registers.values.get(&key)).cloned() {
         Some(value) => Ok(value),
         None if key == create_key("stats") => Ok(Value::from_pairs(statistics)),
-        None if !is_register(&key) => Err(Diagnostic::unsupported(None, &format!("TLCGet({key})"))),
+        None if !is_register(&key) => Err(Diagnostic::unsupported(None, format!("TLCGet({key})"))),
         None => {
             drop(registers);
             let create_error = || Diagnostic::invalid(None, format!("TLCGet({key}) has no value"));
@@ -85,10 +85,7 @@ pub fn write_register(key: &Expr, value: &Expr, environment: Environment) -> Res
         }
         _ if is_register(&key) => _ = registers.values.insert(key, value),
         _ => {
-            return Err(Diagnostic::unsupported(
-                None,
-                &format!("TLCSet({key}, ...)"),
-            ));
+            return Err(Diagnostic::unsupported(None, format!("TLCSet({key}, ...)")));
         }
     }
     Ok(Value::Bool(true))

@@ -12,6 +12,8 @@ pub enum PlantedFault {
     IncompleteMask,
     /// An action continues after its factored assignment has failed.
     IgnoredAssignmentFailure,
+    /// A failure that only a speculation has met is exported as a success without steps.
+    IgnoredHiddenFailure,
     /// A state counts as unchanged by a permutation whatever it does to the first two elements of a set.
     UnrelatedElement,
     /// A permutation leaves the extensions of slots, or the flags of large sets, where they are.

@@ -10,6 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::fault::{Fault, grow_stack};
 use crate::layout::{Bits, ValueCodec};
 use crate::memo::{Forest, Inputs, TreeNode};
+use crate::planted::PlantedFault;
 
 /// The slots of a closed layout that have bits, as the fields of the description.
 pub struct FieldTable {
@@ -110,7 +111,12 @@ impl Exporter<'_> {
             _ if self.stop.is_cancelled() => DecisionTree::Unknown,
             TreeNode::Unknown => DecisionTree::Unknown,
             TreeNode::Empty => DecisionTree::Empty,
-            TreeNode::Fault(_) if hides_exits => DecisionTree::Unknown,
+            TreeNode::Fault(_) if hides_exits => {
+                match PlantedFault::IgnoredHiddenFailure.is_planted() {
+                    true => DecisionTree::Empty,
+                    false => DecisionTree::Unknown,
+                }
+            }
             TreeNode::Fault(Fault::Refuted) => DecisionTree::Exit(Exit::Refuted),
             TreeNode::Fault(Fault::Evaluation) => DecisionTree::Exit(Exit::Error),
             TreeNode::Fault(_) => DecisionTree::Exit(Exit::Fatal),

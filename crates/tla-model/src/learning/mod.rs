@@ -6,7 +6,7 @@ mod reached;
 mod speculation;
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fleetcheck_model::{CancellationToken, DecisionTrees, Learner, LearningError, SharedTree};
 
@@ -38,6 +38,12 @@ fn list_exported_tasks(tasks: &Tasks) -> [Range<usize>; 4] {
         &tasks.constraints,
     ]
     .map(Range::clone)
+}
+
+/// `age` is the time since the first version.
+fn compute_forest_byte_limit(age: Duration) -> usize {
+    let (min_bytes, max_bytes) = FOREST_BYTE_LIMITS;
+    (min_bytes + FOREST_BYTES_PER_SECOND * age.as_secs() as usize).min(max_bytes)
 }
 
 pub struct TreeLearner {
@@ -118,11 +124,9 @@ impl TreeLearner {
     }
 
     fn get_forest_byte_limit(&self) -> usize {
-        let seconds = self
-            .first_export_time
-            .map_or(0, |time| time.elapsed().as_secs());
-        (FOREST_BYTE_LIMITS.0 + FOREST_BYTES_PER_SECOND * seconds as usize)
-            .min(FOREST_BYTE_LIMITS.1)
+        compute_forest_byte_limit(
+            (self.first_export_time).map_or(Duration::ZERO, |it| it.elapsed()),
+        )
     }
 
     /// Records that the tree of `task` grows on the loaded state.
@@ -428,5 +432,17 @@ impl Learner for TreeLearner {
             excluded_rules: tasks.excluded_rules.clone(),
             reached_codes: self.reached.codes.clone(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_size_limit_of_the_trees_grows_with_their_age_up_to_a_bound() {
+        let limits =
+            [0, 256, 1792, 1 << 20].map(|it| compute_forest_byte_limit(Duration::from_secs(it)));
+        assert_eq!(limits.map(|bytes| bytes >> 20), [32, 64, 256, 256]);
     }
 }

@@ -51,7 +51,7 @@ fn list_primed_productions(kind: Type) -> &'static [&'static str] {
     }
 }
 
-fn generate_specification(seed: u64) -> (String, String) {
+pub fn generate_specification(seed: u64) -> (String, String) {
     let mut generator = Generator::new(seed);
     let mut actions = Vec::new();
     for _ in 0..3 {
@@ -124,7 +124,7 @@ fn list_features(specification: &Specification) -> Option<BTreeSet<Feature>> {
     Some(features)
 }
 
-fn is_different(specification: &Specification, seed: u64, coverage: &mut Coverage) -> bool {
+pub fn is_different(specification: &Specification, seed: u64, coverage: &mut Coverage) -> bool {
     let compare = || compare_states(specification, seed, MAX_STATE_COUNT, coverage);
     std::panic::catch_unwind(std::panic::AssertUnwindSafe(compare)).is_err()
 }

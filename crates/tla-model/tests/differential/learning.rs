@@ -2,13 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use fleetcheck_model::{
-    CancellationToken, DecisionTree, DecisionTrees, Expansion, Instance, Learner, LearningError,
-    Model, Outcome, SharedTree,
+    CancellationToken, DecisionTree, DecisionTrees, Expansion, Field, Instance, Learner,
+    LearningError, Model, Outcome, SharedTree,
 };
-use fleetcheck_sets::{Plan, Predicate, SetContext, SetId, SetSpace, SymbolicModel};
+use fleetcheck_sets::{
+    Plan, PlanRecord, Planner, PlannerOptions, Predicate, SetContext, SetError, SetId, SetSpace,
+    SymbolicModel, learn_remembered_states,
+};
 use fleetcheck_tla::Value;
 use fleetcheck_tla_model::{LoweringOptions, lower_specification};
 
@@ -19,13 +24,33 @@ const MAX_STATE_COUNT: usize = 2_000;
 
 type States = BTreeSet<Vec<u64>>;
 
+/// The conditions of a comparison, and what it has reached.
+#[derive(Debug, Default)]
+pub struct Scenario {
+    /// Plants a fault: a rule ignores its first read, and follows the first case.
+    pub omits_read: bool,
+    /// A search reads hints there, and a complete one replaces them. Only hints are then speculated on.
+    pub hint_directory: Option<PathBuf>,
+    /// The stored hints have random codes.
+    pub scrambles_hints: bool,
+    /// Every second extension of the trees in a closure is stopped, and the closure is repeated. Only witnesses are learned.
+    pub interrupts_closures: bool,
+    /// The learners whose trees have grown on hints.
+    pub hinted_count: AtomicUsize,
+    /// The closures that were interrupted after they had passed through an earlier version.
+    pub resumed_count: AtomicUsize,
+}
+
 /// Starts without trees, so that everything is learned from sets.
 struct TestLearner {
     learner: Box<dyn Learner>,
     /// The calls before the first export learn nothing.
     has_exported: bool,
-    /// Plants a fault: a rule ignores its first read, and follows the first case.
-    omits_read: bool,
+    scenario: Arc<Scenario>,
+    /// The calls of `explore_states` up to the one that fails, or 0.
+    failure_countdown: Arc<AtomicUsize>,
+    /// The fields of the model, and its words per state.
+    description: (Vec<Field>, usize),
 }
 
 fn omit_first_read(tree: &SharedTree) -> SharedTree {
@@ -56,11 +81,35 @@ impl Learner for TestLearner {
     }
 
     fn explore_states(&mut self, stop: &CancellationToken) -> Result<(), LearningError> {
-        self.learner.explore_states(stop)
+        match (self.failure_countdown).try_update(Relaxed, Relaxed, |it| it.checked_sub(1)) {
+            Ok(1) => Err(LearningError::Stopped),
+            _ if self.scenario.interrupts_closures => Ok(()),
+            _ => self.learner.explore_states(stop),
+        }
+    }
+
+    fn list_learned_states(&self) -> Vec<u64> {
+        let (mut states, (fields, word_count)) =
+            (self.learner.list_learned_states(), &self.description);
+        let (code_counts, mut random) = (self.list_code_counts(), fastrand::Rng::with_seed(0));
+        for state in (states.chunks_mut(*word_count)).filter(|_| self.scenario.scrambles_hints) {
+            for (field, &code_count) in fields.iter().zip(&code_counts) {
+                let change = field.get_code(state) ^ random.u64(..u64::from(code_count));
+                state[field.word] ^= (change << field.shift) * random.u64(..2);
+            }
+        }
+        states
+    }
+
+    fn learn_hypothetical_states(&mut self, states: &[u64], stop: &CancellationToken) {
+        self.learner.learn_hypothetical_states(states, stop);
+        let has_grown = !self.learner.list_learned_states().is_empty();
+        (self.scenario.hinted_count).fetch_add(has_grown.into(), Relaxed);
     }
 
     fn complete_trees(&mut self) {
-        if self.has_exported {
+        let scenario = &self.scenario;
+        if self.has_exported && scenario.hint_directory.is_none() && !scenario.interrupts_closures {
             self.learner.complete_trees();
         }
     }
@@ -68,7 +117,7 @@ impl Learner for TestLearner {
     fn export_trees(&mut self, stop: &CancellationToken) -> DecisionTrees {
         self.has_exported = true;
         let mut trees = self.learner.export_trees(stop);
-        for tree in trees.rules.iter_mut().filter(|_| self.omits_read) {
+        for tree in trees.rules.iter_mut().filter(|_| self.scenario.omits_read) {
             *tree = omit_first_read(tree);
         }
         trees
@@ -109,28 +158,63 @@ fn expand_explicitly(model: &Arc<dyn Model>, states: &States) -> Level {
 struct Sets {
     context: SetContext,
     core_mask: Vec<u64>,
+    symbolic: Arc<SymbolicModel>,
+    plan: Plan,
+    scenario: Arc<Scenario>,
+    failure_countdown: Arc<AtomicUsize>,
 }
 
 impl Sets {
-    fn new(model: &dyn Model, seed: u64, omits_read: bool) -> Option<Self> {
+    fn new(model: &dyn Model, seed: u64, scenario: &Arc<Scenario>) -> Option<Self> {
+        let (description, failure_countdown) = (model.get_description(), Arc::default());
         let learner = Box::new(TestLearner {
             learner: model.create_learner().ok()?,
             has_exported: false,
-            omits_read,
+            scenario: Arc::clone(scenario),
+            failure_countdown: Arc::clone(&failure_countdown),
+            description: (description.fields.clone(), description.word_count),
         });
         let symbolic = Arc::new(SymbolicModel::learn_model(model, learner, &Arc::default()).ok()?);
+        if let Some(directory) = &scenario.hint_directory {
+            learn_remembered_states(directory, &symbolic, &CancellationToken::default());
+        }
         let plan = Plan::create_random(&symbolic, seed);
         Some(Self {
             core_mask: plan.get_core_mask(model.get_description()),
             context: Arc::new(SetSpace::new(
-                symbolic,
+                Arc::clone(&symbolic),
                 &plan,
                 256 << 20,
                 CancellationToken::default(),
                 1,
             ))
             .create_context(),
+            symbolic,
+            plan,
+            scenario: Arc::clone(scenario),
+            failure_countdown,
         })
+    }
+
+    fn close_set(&mut self, core: &[u64], set: SetId) -> SetId {
+        loop {
+            let countdown = 2 * usize::from(self.scenario.interrupts_closures);
+            self.failure_countdown.store(countdown, Relaxed);
+            let result = self.context.close_set(core, set);
+            self.failure_countdown.store(0, Relaxed);
+            match result {
+                Err(SetError::Stopped) => self.scenario.resumed_count.fetch_add(1, Relaxed),
+                result => return result.unwrap(),
+            };
+        }
+    }
+
+    fn store_hints(&self, model: &Arc<dyn Model>) {
+        let options = PlannerOptions {
+            plan_directory: self.scenario.hint_directory.clone(),
+        };
+        Planner::new(Arc::clone(model), Arc::clone(&self.symbolic), options)
+            .remember_plan(&self.plan, PlanRecord::default());
     }
 
     fn create_entries(&mut self, states: &States) -> BTreeMap<Vec<u64>, SetId> {
@@ -194,7 +278,7 @@ impl Sets {
         loop {
             let mut entries = Vec::new();
             for (core, set) in self.create_entries(&states) {
-                let closed = self.context.close_set(&core, set).unwrap();
+                let closed = self.close_set(&core, set);
                 let emit = |core: &[u64], set| entries.push((core.to_vec(), set));
                 self.context.expand_set(&core, closed, true, emit).unwrap();
                 entries.push((core, closed));
@@ -209,9 +293,13 @@ impl Sets {
 
 /// Goes on past violations. Returns `None` if `model` has no learned form, and otherwise whether
 /// that agrees with its evaluator in both orders.
-pub fn compare_learned_model(model: &Arc<dyn Model>, seed: u64, omits_read: bool) -> Option<bool> {
+pub fn compare_learned_model(
+    model: &Arc<dyn Model>,
+    seed: u64,
+    scenario: &Arc<Scenario>,
+) -> Option<bool> {
     let (mut sets, description) = (
-        Sets::new(&**model, seed, omits_read)?,
+        Sets::new(&**model, seed, scenario)?,
         model.get_description(),
     );
     let start_states = States::from_iter((0..description.start_states.len()).filter_map(|index| {
@@ -229,10 +317,10 @@ pub fn compare_learned_model(model: &Arc<dyn Model>, seed: u64, omits_read: bool
             .retain(|state| visited.insert(state.clone()));
         frontier = level.successors;
     }
-    Some(
-        !frontier.is_empty()
-            || Sets::new(&**model, seed, omits_read)?.close_states(start_states) == visited,
-    )
+    let is_equal = !frontier.is_empty()
+        || Sets::new(&**model, seed, scenario)?.close_states(start_states) == visited;
+    sets.store_hints(model);
+    Some(is_equal)
 }
 
 #[test]
@@ -248,8 +336,16 @@ fn a_planted_missing_read_is_caught() {
         Instance::default()
     });
     let model = lowered.unwrap().get_model();
-    assert_eq!(compare_learned_model(&model, 0, false), Some(true));
-    assert_eq!(compare_learned_model(&model, 0, true), Some(false));
+    for omits_read in [false, true] {
+        let scenario = Arc::new(Scenario {
+            omits_read,
+            ..Scenario::default()
+        });
+        assert_eq!(
+            compare_learned_model(&model, 0, &scenario),
+            Some(!omits_read)
+        );
+    }
 }
 
 const COUNTERS: &str = r"---- MODULE Random ----
@@ -276,4 +372,31 @@ fn a_closed_layout_holds_long_counters_and_is_equal_with_cached_samples() {
     let [uncached, _, cached] = [false, true, false].map(encode_last_state);
     assert!(uncached.is_some());
     assert_eq!(cached, uncached);
+}
+
+/// Its counters need about 20 overflow searches, and the first budgets allow 8.
+const GROWING: &str = r"---- MODULE Random ----
+    EXTENDS Naturals
+    VARIABLES phase, count, flags
+    Init == phase = 1 /\ count = [p \in 1..3 |-> 0] /\ flags = [i \in 1..4 |-> FALSE]
+    Count == IF count[phase] < 2000
+               THEN count' = [count EXCEPT ![phase] = @ + 1] /\ phase' = phase
+               ELSE phase < 3 /\ phase' = phase + 1 /\ count' = count
+    Next == \/ Count /\ UNCHANGED flags
+            \/ \E i \in 1..4 : flags' = [flags EXCEPT ![i] = ~@] /\ UNCHANGED <<phase, count>>
+    ====";
+
+#[test]
+fn overflow_searches_go_on_beyond_their_first_budgets() {
+    let specification = load_specification(GROWING, "INIT Init NEXT Next");
+    // A fixed budget for sampling also rules out the late searches.
+    let has_learner = [Some(1 << 19), None].map(|sampling_steps| {
+        let options = LoweringOptions {
+            sampling_steps,
+            ..LoweringOptions::default()
+        };
+        let lowered = lower_specification(&specification, &options, &|_| Instance::default());
+        lowered.unwrap().get_model().has_learner()
+    });
+    assert_eq!(has_learner, [false, true]);
 }

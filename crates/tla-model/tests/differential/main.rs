@@ -8,6 +8,7 @@ mod nesting;
 mod orbits;
 mod productions;
 mod regressions;
+mod reuse;
 mod splitting;
 mod symmetry;
 mod tables;
@@ -356,6 +357,7 @@ struct Coverage {
     learned_count: usize,
     /// The specifications that were compared in every state.
     exhaustive_count: usize,
+    scenario: Arc<learning::Scenario>,
 }
 
 fn compare_specification(specification: &Specification, seed: u64, coverage: &mut Coverage) {
@@ -396,7 +398,9 @@ fn compare_states(
             }
             result => result.unwrap(),
         };
-        if let Some(is_equal) = learning::compare_learned_model(&lowered.get_model(), seed, false) {
+        if let Some(is_equal) =
+            learning::compare_learned_model(&lowered.get_model(), seed, &coverage.scenario)
+        {
             assert!(is_equal, "the learned rules differ from the evaluator");
             coverage.learned_count += 1;
         }

@@ -53,10 +53,11 @@ pub fn compute_statistics(
         has_failure |= !select_states(scope, events, *set, false)?.is_empty();
     }
     let mut conditions = vec![TermId::TRUE];
-    conditions.extend(rules.iter().map(|rule| match has_failure {
-        true => import(rule.is_transition),
-        false => import(rule.is_enabled),
-    }));
+    let steps = match is_expanded {
+        true => model.list_step_conditions(has_failure),
+        false => Vec::new(),
+    };
+    conditions.extend(steps.iter().map(|step| import(step.1)));
     let mut weighted = Vec::new();
     for class in &model.classes {
         let is_fixed = import(class.is_fixed);
@@ -83,8 +84,7 @@ pub fn compute_statistics(
     let last_rule = model.rules.len().checked_sub(1);
     let mut rule_counts =
         vec![U256::ZERO; last_rule.map_or(0, |rule| model.get_described_rule(rule) + 1)];
-    for (rule, &sum) in sums[1..].iter().enumerate() {
-        let rule = model.get_described_rule(rule);
+    for (&(rule, _), &sum) in steps.iter().zip(&sums[1..]) {
         let orbit = model.rule_orbits.get(rule).unwrap_or(&rule);
         add_product(&mut rule_counts[*orbit], sum, 1)?;
     }

@@ -141,21 +141,24 @@ impl SymbolicModel {
             version: None,
             learning: None,
         };
-        model.check_term_depth()?;
+        model.check_term_depth(&mut Vec::new())?;
         Ok(model)
     }
 
-    fn check_term_depth(&self) -> Result<(), Obstacle> {
-        let mut depths: Vec<u32> = Vec::new();
-        for term in (0..self.terms.count_terms() as u32).map(TermId) {
+    /// `depths` are those of the terms that earlier calls have accepted.
+    fn check_term_depth(&self, depths: &mut Vec<u32>) -> Result<(), Obstacle> {
+        for term in (depths.len() as u32..self.terms.count_terms() as u32).map(TermId) {
             let mut depth = 0;
             self.terms.get_shape(term).visit_operands(|operand| {
                 depth = depth.max(depths.get(operand.0 as usize).copied().unwrap_or(0));
             });
-            depths.push(depth + 1);
+            depths.push(
+                (depth < MAX_TERM_DEPTH)
+                    .then_some(depth + 1)
+                    .ok_or(Obstacle::DeepTerm)?,
+            );
         }
-        let is_shallow = depths.iter().all(|&depth| depth <= MAX_TERM_DEPTH);
-        is_shallow.then_some(()).ok_or(Obstacle::DeepTerm)
+        Ok(())
     }
 
     /// Returns the number of permutations in the symmetry group; 1 without symmetry.

@@ -31,8 +31,8 @@ impl GapTranslator {
     pub fn set_reached_codes(&mut self, trees: &TreeCache, codes: &[Vec<u32>]) {
         if self.reached_codes != codes {
             let previous = std::mem::replace(&mut self.reached_codes, codes.to_vec());
-            let is_unchanged = |&field: &u32| previous[field as usize] == codes[field as usize];
-            (self.cache).retain(|key, _| trees.list_read_fields(&key.0).iter().all(is_unchanged));
+            let is_unchanged = |field: usize| previous[field] == codes[field];
+            (self.cache).retain(|key, _| trees.list_read_fields(&key.0).ones().all(is_unchanged));
         }
     }
 
@@ -54,7 +54,7 @@ impl GapTranslator {
             return is_unknown;
         }
         let fields = translator.cache.list_read_fields(tree);
-        let reads = (self.path.iter()).filter(|read| fields.binary_search(&read.0).is_ok());
+        let reads = (self.path.iter()).filter(|read| fields.contains(read.0 as usize));
         let key = (tree.clone(), reads.cloned().collect());
         if let Some(&gap) = self.cache.get(&key) {
             return gap;

@@ -36,6 +36,9 @@ pub struct Version {
     pub unknown: Vec<Vec<TermId>>,
     /// Per rule of the version, the rule of the description of which it is an alternative.
     pub rule_indexes: Vec<usize>,
+    /// Conditions, each with a rule of the description. In a state on which the version is exact and no rule fails, as many
+    /// of a rule's conditions hold as it has steps. They are far simpler than the guards of the alternatives.
+    pub step_conditions: Vec<(usize, TermId)>,
     /// Every step of this version, and of the earlier ones, is a step of the model.
     pub is_sound: bool,
     pub has_constraints: bool,
@@ -53,6 +56,7 @@ pub struct Learning {
 pub struct Session {
     learner: Box<dyn Learner>,
     cache: VersionCache,
+    term_depths: Vec<u32>,
     /// The time of the last translation of the trees.
     pub version_time: Duration,
     has_learned_hints: bool,
@@ -147,7 +151,7 @@ impl Learning {
                 &CancellationToken::default(),
             )
             .ok_or(SetError::LargeDecisionTrees)?;
-        if model.check_term_depth().is_err() {
+        if model.check_term_depth(&mut session.term_depths).is_err() {
             return Err(SetError::LargeDecisionTrees);
         }
         *self.latest.write() = Some(model.into());
@@ -180,6 +184,7 @@ impl Learning {
             version: Some(Version {
                 number: previous.get_version_number() + 1,
                 unknown: learned.unknown,
+                step_conditions: learned.step_conditions,
                 is_sound: rules.iter().all(|rule| rule.fails == TermId::FALSE),
                 has_constraints: !trees.constraints.is_empty(),
                 rule_indexes,
@@ -278,6 +283,7 @@ impl SymbolicModel {
             session: Mutex::new(Session {
                 learner,
                 cache: VersionCache::default(),
+                term_depths: Vec::new(),
                 version_time: Duration::ZERO,
                 has_learned_hints: false,
             }),
@@ -299,8 +305,8 @@ impl SymbolicModel {
                 true => Obstacle::Stopped,
                 false => Obstacle::LargeDecisionTrees,
             })?;
+        first.check_term_depth(&mut learning.lock_session().term_depths)?;
         first.learning = Some(learning);
-        first.check_term_depth()?;
         Ok(first)
     }
 
@@ -325,6 +331,18 @@ impl SymbolicModel {
     /// Returns the disjuncts of each [`Predicate::Unknown`](super::Predicate::Unknown).
     pub(crate) fn get_unknown_groups(&self) -> &[Vec<TermId>] {
         self.version.as_ref().map_or(&[], |it| &it.unknown)
+    }
+
+    /// Returns conditions that count the steps of a state, each with a rule of the description. Unless a rule
+    /// `may_fail` in that state, they can be simpler.
+    pub(crate) fn list_step_conditions(&self, may_fail: bool) -> Vec<(usize, TermId)> {
+        let rules = (0..).map(|rule| self.get_described_rule(rule));
+        let rules = self.rules.iter().zip(rules);
+        match &self.version {
+            _ if may_fail => Vec::from_iter(rules.map(|(it, rule)| (rule, it.is_transition))),
+            Some(version) => version.step_conditions.clone(),
+            None => Vec::from_iter(rules.map(|(it, rule)| (rule, it.is_enabled))),
+        }
     }
 
     /// Returns the index in the description of `self.rules[rule]`.

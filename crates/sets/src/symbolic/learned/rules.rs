@@ -23,12 +23,16 @@ pub const TREES_PER_GROUP: usize = 8;
 pub struct VersionCache {
     trees: TreeCache,
     gaps: GapTranslator,
+    /// For [`TreeTranslator::is_counting`].
+    counted_trees: TreeCache,
 }
 
 #[derive(Default)]
 pub struct LearnedTerms {
     /// The alternatives of all rules, each with the index of its rule.
     pub rules: Vec<(usize, RuleTerms)>,
+    /// See [`Version::step_conditions`](super::Version::step_conditions).
+    pub step_conditions: Vec<(usize, TermId)>,
     pub invariants: Vec<Vec<TermId>>,
     pub predicates: Vec<ConditionTerms>,
     /// The other terms are exact where none of these holds. A tree has the same group in every version.
@@ -57,8 +61,19 @@ impl LearnedTerms {
             cache: &cache.trees,
             budget,
             stop,
+            is_counting: false,
         };
         let mut result = Self::default();
+        let counter = TreeTranslator {
+            cache: &cache.counted_trees,
+            is_counting: true,
+            ..translator
+        };
+        for (rule, tree) in trees.rules.iter().enumerate() {
+            let outcomes = counter.translate_tree(tree);
+            (result.step_conditions)
+                .extend(outcomes.alternatives.iter().map(|it| (rule, it.guard)));
+        }
         let lists = [
             &trees.rules,
             &trees.invariants,
@@ -106,9 +121,9 @@ impl LearnedTerms {
         let fields = lists
             .into_iter()
             .flatten()
-            .flat_map(|tree| cache.trees.list_read_fields(tree).to_vec());
-        let novelties =
-            (fields.sorted_unstable().dedup()).map(|field| cache.gaps.create_novelty(terms, field));
+            .flat_map(|tree| cache.trees.list_read_fields(tree).ones().collect_vec());
+        let novelties = (fields.sorted_unstable().dedup())
+            .map(|field| cache.gaps.create_novelty(terms, field as u32));
         let groups = result.unknown.chunks(TREES_PER_GROUP).map(<[_]>::concat);
         result.unknown = groups.chain([novelties.collect()]).collect();
         for group in &mut result.unknown {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use fixedbitset::FixedBitSet;
 use fleetcheck_model::ir::Operator;
 use fleetcheck_model::{CancellationToken, DecisionTree, Exit, Selector, SharedTree};
 use itertools::Itertools;
@@ -69,8 +70,8 @@ pub struct TreeCache {
     outcomes: RefCell<FxHashMap<(SharedTree, Writes), Arc<Outcomes>>>,
     /// The terms of [`Selector::Occupancy`], by its fields and the writes to them.
     occupancies: RefCell<FxHashMap<(Range<u32>, Writes), TermId>>,
-    /// The fields that each tree reads, in ascending order.
-    read_fields: RefCell<FxHashMap<SharedTree, Arc<[u32]>>>,
+    /// The fields that each tree reads.
+    read_fields: RefCell<FxHashMap<SharedTree, Arc<FixedBitSet>>>,
 }
 
 impl TreeCache {
@@ -78,24 +79,24 @@ impl TreeCache {
         self.outcomes.borrow().len()
     }
 
-    pub fn list_read_fields(&self, tree: &SharedTree) -> Arc<[u32]> {
+    pub fn list_read_fields(&self, tree: &SharedTree) -> Arc<FixedBitSet> {
         if let Some(fields) = self.read_fields.borrow().get(tree) {
             return fields.clone();
         }
         let (mut fields, subtrees) = match &**tree {
             DecisionTree::Switch(selector, cases) => (
-                selector.get_fields().collect(),
+                selector.get_fields().map(|field| field as usize).collect(),
                 cases.iter().map(|case| &case.1).collect(),
             ),
-            DecisionTree::Fork(branches) => (Vec::new(), branches.iter().collect()),
-            DecisionTree::Condition(parts) => (Vec::new(), parts.iter().collect()),
-            DecisionTree::Assignment(parts) => (Vec::new(), parts.iter().collect()),
-            _ => (Vec::new(), Vec::new()),
+            DecisionTree::Fork(branches) => (FixedBitSet::new(), branches.iter().collect()),
+            DecisionTree::Condition(parts) => (FixedBitSet::new(), parts.iter().collect()),
+            DecisionTree::Assignment(parts) => (FixedBitSet::new(), parts.iter().collect()),
+            _ => (FixedBitSet::new(), Vec::new()),
         };
         for subtree in subtrees {
-            fields.extend_from_slice(&self.list_read_fields(subtree));
+            fields.union_with(&self.list_read_fields(subtree));
         }
-        let fields: Arc<[u32]> = fields.into_iter().sorted_unstable().dedup().collect();
+        let fields = Arc::new(fields);
         (self.read_fields.borrow_mut()).insert(tree.clone(), fields.clone());
         fields
     }
@@ -106,7 +107,7 @@ impl TreeCache {
             return Vec::new();
         }
         let fields = self.list_read_fields(tree);
-        let is_read = |write: &&(u32, TermId)| fields.binary_search(&write.0).is_ok();
+        let is_read = |write: &&(u32, TermId)| fields.contains(write.0 as usize);
         writes.iter().filter(is_read).copied().collect()
     }
 }
@@ -121,6 +122,9 @@ pub struct TreeTranslator<'a> {
     pub budget: &'a Cell<usize>,
     /// Once it is set, `budget` becomes 0.
     pub stop: &'a CancellationToken,
+    /// The alternatives have no writes, so their guards only count the steps. All terms are arbitrary where a tree is
+    /// unknown, and so need not tell known paths from others. `is_unknown` is true if no path is known, and else false.
+    pub is_counting: bool,
 }
 
 impl TreeTranslator<'_> {
@@ -140,7 +144,11 @@ impl TreeTranslator<'_> {
         if let Some(outcomes) = self.cache.outcomes.borrow().get(&key) {
             return outcomes.clone();
         }
-        let outcomes = Arc::new(self.translate_node(tree));
+        let mut outcomes = self.translate_node(tree);
+        if self.is_counting && outcomes.is_unknown != TermId::TRUE {
+            outcomes.is_unknown = TermId::FALSE;
+        }
+        let outcomes = Arc::new(outcomes);
         if self.budget.get() > 0 {
             (self.cache.outcomes.borrow_mut()).insert(key, outcomes.clone());
         }
@@ -156,9 +164,9 @@ impl TreeTranslator<'_> {
             DecisionTree::Exit(exit) => outcomes.exits[*exit as usize] = TermId::TRUE,
             DecisionTree::Step(writes) => outcomes.alternatives.push(Alternative {
                 guard: TermId::TRUE,
-                writes: convert_writes(writes),
+                writes: self.convert_writes(writes),
             }),
-            DecisionTree::Writes(writes) => outcomes.writes = convert_writes(writes),
+            DecisionTree::Writes(writes) => outcomes.writes = self.convert_writes(writes),
             DecisionTree::Assignment(parts) => return self.translate_assignment(parts),
             DecisionTree::Switch(selector, cases) => return self.translate_switch(selector, cases),
             DecisionTree::Fork(branches) => {
@@ -242,7 +250,7 @@ impl TreeTranslator<'_> {
             .collect_vec();
         let get_codes =
             |case: usize, field| (*selector == Selector::Code(field)).then(|| &cases[case].0[..]);
-        merge_cases(terms, &outcomes, get_codes, |case_terms, default| {
+        self.merge_cases(&outcomes, get_codes, |case_terms, default| {
             // Cases with the default term need no entry.
             let case_terms = case_terms.iter().filter(|it| Some(it.1) != default);
             let code_count = case_terms.clone().map(|it| cases[it.0].0.len()).sum();
@@ -284,9 +292,13 @@ impl TreeTranslator<'_> {
     /// The first of `outcomes` whose test holds applies.
     fn select_first_case(&self, tests: &[TermId], outcomes: &[Arc<Outcomes>]) -> Outcomes {
         let terms = self.terms;
-        merge_cases(
-            terms,
-            outcomes,
+        let is_possible = |it: &(&TermId, &Arc<Outcomes>)| *it.0 != TermId::FALSE;
+        let cases = tests.iter().zip(outcomes).filter(is_possible);
+        let cases = cases.take_while_inclusive(|it| *it.0 != TermId::TRUE);
+        let (tests, outcomes): (Vec<TermId>, Vec<_>) =
+            cases.map(|it| (*it.0, it.1.clone())).unzip();
+        self.merge_cases(
+            &outcomes,
             |_, _| None,
             |case_terms, default| {
                 let cases = (0..tests.len()).rev().filter_map(|case| {
@@ -300,10 +312,38 @@ impl TreeTranslator<'_> {
             },
         )
     }
-}
 
-fn convert_writes(writes: &[(u32, u32)]) -> Vec<Write> {
-    Vec::from_iter((writes.iter()).map(|&(field, code)| Write::create_constant(field, code)))
+    fn convert_writes(&self, writes: &[(u32, u32)]) -> Vec<Write> {
+        let writes = writes.iter().filter(|_| !self.is_counting);
+        Vec::from_iter(writes.map(|&(field, code)| Write::create_constant(field, code)))
+    }
+
+    /// See [`merge_cases`]. With `is_counting`, `select` gets a term for each known case, and no default.
+    fn merge_cases<'b>(
+        &self,
+        cases: &[Arc<Outcomes>],
+        get_codes: impl Fn(usize, u32) -> Option<&'b [u32]>,
+        select: impl Fn(&[(usize, TermId)], Option<TermId>) -> TermId,
+    ) -> Outcomes {
+        if !self.is_counting {
+            return merge_cases(self.terms, cases, get_codes, select);
+        }
+        let known_cases =
+            Vec::from_iter(cases.iter().positions(|it| it.is_unknown != TermId::TRUE));
+        if known_cases.is_empty() {
+            return self.translate_node(&DecisionTree::Unknown);
+        }
+        merge_cases(self.terms, cases, get_codes, |case_terms, default| {
+            let Some(default) = default else {
+                return select(case_terms, None);
+            };
+            let known_terms = known_cases.iter().map(|&case| {
+                let index = case_terms.binary_search_by_key(&case, |it| it.0);
+                (case, index.map_or(default, |index| case_terms[index].1))
+            });
+            select(&known_terms.collect_vec(), None)
+        })
+    }
 }
 
 fn add_writes(writes: &mut Vec<Write>, added: impl IntoIterator<Item = Write>) {

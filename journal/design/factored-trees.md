@@ -58,4 +58,4 @@ Exploration stays for long counters, where it saves a version per value.
 
 ## Left
 
-The subtrees under different messages are separate, although `outbox'` depends only on a message's token. Sharing them needs a table per subexpression.
+The subtrees under different messages were separate, although `outbox'` depends only on a message's token, until [they were shared](shared-subtrees.md).

@@ -25,6 +25,10 @@ translation fails, the trees are discarded. A plan is validated like any other, 
 `tests/cli/run_hints.rs` alternates four edits in one data directory, of which two make the others' states unreachable, with a missing key and a division by zero in them. It compares verdict, counts, digest,
 violation and doubts with cold runs, and does so again for 24 damaged pairs of files.
 
+`tests/differential/reuse.rs` searches 600 random specifications twice: with the hints of the one before, which has the same variables, and with their own. It repeats that with half of the codes of the hints
+replaced at random, under a valid checksum. Every level and closure is compared with the evaluator, and that with the interpreter. The trees grew on hints in 3,606 searches. A planted fault that takes
+a failure on a hint for a rule without steps is caught within the first 40 specifications.
+
 ## Result
 
 `Notebook_large` on one thread of a loaded machine, in a development build, one run each:

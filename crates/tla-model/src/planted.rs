@@ -14,6 +14,10 @@ pub enum PlantedFault {
     IgnoredAssignmentFailure,
     /// A failure that only a speculation has met is exported as a success without steps.
     IgnoredHiddenFailure,
+    /// A shared tree relies on what the first path to it has read.
+    InheritedRead,
+    /// The key of a shared tree lacks its last argument.
+    MissingArgument,
     /// A state counts as unchanged by a permutation whatever it does to the first two elements of a set.
     UnrelatedElement,
     /// A permutation leaves the extensions of slots, or the flags of large sets, where they are.

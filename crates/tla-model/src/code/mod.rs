@@ -2,6 +2,7 @@
 //! recursive, primes are on variables, and every local has its own register.
 
 pub mod access_path;
+pub mod lifting;
 pub mod nodes;
 pub mod order_sites;
 pub mod signature;

@@ -3,19 +3,24 @@
 //!
 //! The leaves of the subtree hold the writes to `x`. If it fails in a state, the action continues in a *fallback*
 //! subtree that evaluates `e` inline, so failures have the order that they have without this module.
+//!
+//! Paths on which an item of `e` has equal arguments share its subtree. See `journal/design/shared-subtrees.md`.
 
 use std::sync::Arc;
 
 use fleetcheck_tla::Binder;
+use rustc_hash::FxHashMap;
 
-use super::Evaluator;
 use super::branches::{run_branch, run_branches};
 use super::calls::run_in_registers;
+use super::speculation::Optimization;
 use super::validation::evaluate_validated;
+use super::{Evaluator, OptimizationSet};
+use crate::code::lifting::{LiftedExpression, lift_expression};
 use crate::code::{Code, Node, NodeKind};
 use crate::fault::{Fallible, Fault};
 use crate::layout::{Layout, ShapeKind};
-use crate::lazy::record_writes;
+use crate::lazy::{record_writes, run_without_reads};
 use crate::memo::Stamp;
 use crate::planted::PlantedFault;
 use crate::value::Value;
@@ -30,6 +35,11 @@ pub(super) struct FactoredAssignment {
     primed: Vec<Value>,
     value: (Value, Stamp),
 }
+
+/// By the address of an expression, the shape that it is assigned to, and what else selects the queries of an evaluation.
+/// The number of an entry is part of the keys of its shared trees.
+pub(super) type SharedExpressions =
+    FxHashMap<(usize, usize, OptimizationSet), (usize, Option<Arc<LiftedExpression>>)>;
 
 /// Records `variable' = expression` in a subtree, and calls `resume` with the placeholder for its value.
 /// Returns `None` if the caller must evaluate `expression` on the current path.
@@ -87,8 +97,7 @@ fn record_expression(
     node: &Node,
 ) -> Fallible<()> {
     let ShapeKind::Function { domain, children } = &layout.shapes[shape].kind else {
-        let value = evaluate_validated(evaluator, node)?;
-        return record_value(evaluator, layout, shape, value);
+        return record_item(evaluator, layout, shape, node);
     };
     let node = evaluator.resolve_node(node, |node| node.facts.reads_state)?;
     match &node.kind {
@@ -108,10 +117,87 @@ fn record_expression(
                 })
             })
         }
-        _ => {
-            let value = evaluate_validated(evaluator, node)?;
-            record_value(evaluator, layout, shape, value)
-        }
+        _ => record_item(evaluator, layout, shape, node),
+    }
+}
+
+/// Like [`record_expression`] without a fork of its own, and if possible in a shared tree.
+fn record_item(
+    evaluator: &mut Evaluator,
+    layout: &Layout,
+    shape: usize,
+    node: &Node,
+) -> Fallible<()> {
+    let record = |evaluator: &mut Evaluator, node: &Node| {
+        let value = evaluate_validated(evaluator, node)?;
+        record_value(evaluator, layout, shape, value)
+    };
+    let Some((number, lifted)) = find_shared_expression(evaluator, layout, shape, node) else {
+        return record(evaluator, node);
+    };
+    let Some(mut arguments) = evaluate_arguments(evaluator, &lifted)? else {
+        return record(evaluator, node);
+    };
+    let mut registers = evaluator.registers.clone();
+    registers.extend(arguments.iter().map(|&it| (it, Stamp::default())));
+    arguments.pop_if(|_| PlantedFault::MissingArgument.is_planted());
+    let cell = (evaluator.reader.recorder).link_shared_tree((number, arguments));
+    let record_body = |evaluator: &mut Evaluator| {
+        run_branch(evaluator, Some(cell), |evaluator| {
+            (evaluator.reader.recorder.forest.shared_trees.grown_cells).push(cell);
+            run_in_registers(evaluator, &registers, |it| record(it, &lifted.body))
+        })
+    };
+    match PlantedFault::InheritedRead.is_planted() {
+        true => record_body(evaluator),
+        false => run_without_reads(evaluator, record_body),
+    }
+}
+
+fn find_shared_expression(
+    evaluator: &mut Evaluator,
+    layout: &Layout,
+    shape: usize,
+    node: &Node,
+) -> Option<(usize, Arc<LiftedExpression>)> {
+    // The second step of a composition has other variables.
+    let is_in_state = || {
+        (evaluator.variables.iter().zip(&layout.roots))
+            .all(|(&it, &root)| it == Value::from_part(root))
+    };
+    (node.facts.reads_state && !evaluator.reader.recorder.is_speculating && is_in_state())
+        .then_some(())?;
+    let (expressions, routines) = (&mut evaluator.shared_expressions, &evaluator.routines);
+    let key = (
+        std::ptr::from_ref(node).addr(),
+        shape,
+        evaluator.disabled_optimizations,
+    );
+    let next_number = expressions.len();
+    let (number, lifted) = (expressions.entry(key))
+        .or_insert_with(|| (next_number, lift_expression(routines, node).map(Arc::new)));
+    Some((*number, lifted.clone()?))
+}
+
+/// Returns `None` unless each argument is a value or a part of the state, which mean the same on every path.
+fn evaluate_arguments(
+    evaluator: &mut Evaluator,
+    lifted: &LiftedExpression,
+) -> Fallible<Option<Vec<Value>>> {
+    let is_by_name = |&register: &usize| evaluator.registers[register].0.to_thunk().is_some();
+    if lifted.free_registers.iter().any(is_by_name) {
+        return Ok(None);
+    }
+    let result = evaluator.run_speculation(Optimization::SharedTrees, |evaluator| {
+        let values = lifted.arguments.iter().map(|argument| {
+            let value = evaluator.evaluate_lazily(argument)?;
+            Ok((!value.is_lazy() || value.to_part().is_some()).then_some(value))
+        });
+        values.collect()
+    });
+    match result {
+        Some(Err(fault)) if evaluator.is_recoverable(fault) => Ok(None),
+        result => result.unwrap_or(Ok(None)),
     }
 }
 

@@ -78,6 +78,7 @@ pub struct Evaluator {
     calls: calls::Calls,
     /// Those whose placeholders may be in `primed`.
     factored_assignments: Vec<assignments::FactoredAssignment>,
+    shared_expressions: assignments::SharedExpressions,
     step: StepBuilder,
     /// The innermost nested condition, which is not recorded, is true.
     has_hit: bool,
@@ -123,6 +124,7 @@ impl Evaluator {
             routines: Arc::new(routines),
             calls: calls::Calls::default(),
             factored_assignments: Vec::new(),
+            shared_expressions: Default::default(),
             step: StepBuilder::default(),
             has_hit: false,
             is_aborted: false,

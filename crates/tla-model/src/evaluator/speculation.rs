@@ -19,10 +19,12 @@ pub(super) enum Optimization {
     NestedTrees,
     /// A predicate is tested on values that the state may lack, or in another order than TLC's.
     AbsentValues,
+    /// The arguments of a shared tree are evaluated before its expression, which may not need them.
+    SharedTrees,
 }
 
 /// One bit per [`Optimization`].
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct OptimizationSet(u8);
 
 impl OptimizationSet {

@@ -302,6 +302,23 @@ impl StateReader {
     }
 }
 
+/// Runs `body` as if the current path had read nothing. What `body` reads is unread again afterwards.
+pub fn run_without_reads<T: AsMut<StateReader>, R>(
+    owner: &mut T,
+    body: impl FnOnce(&mut T) -> R,
+) -> R {
+    let reader = owner.as_mut();
+    let (branches, forced_parts) = (
+        reader.recorder.suspend_branches(),
+        reader.forced_parts.clone(),
+    );
+    let result = body(owner);
+    let reader = owner.as_mut();
+    reader.recorder.restore_branches(branches);
+    reader.forced_parts = forced_parts;
+    result
+}
+
 /// Evaluates `test` on the value that `value` denotes. If possible, the tree branches only on the
 /// result. `test` must make no query.
 #[inline]

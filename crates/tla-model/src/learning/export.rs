@@ -84,29 +84,48 @@ impl TreeInterner {
     }
 }
 
+/// A Bloom filter of the numbers of shared trees.
+pub type SharedTreeMask = u128;
+
+/// Returns the mask of the tree in `cell`, which is 0 unless that is shared.
+pub fn compute_mask(forest: &Forest, cell: usize) -> SharedTreeMask {
+    (forest.shared_trees.find_number(cell)).map_or(0, |it| 1 << (it as u32 % SharedTreeMask::BITS))
+}
+
 pub struct Exporter<'a> {
     pub fields: &'a FieldTable,
     pub forest: &'a Forest,
     pub inputs: &'a Inputs,
     pub interner: &'a mut TreeInterner,
-    /// By cell, its last export.
-    pub exported: &'a mut Vec<Option<SharedTree>>,
+    /// By cell, its last export, and the shared trees below it.
+    pub exported: &'a mut Vec<Option<(SharedTree, SharedTreeMask)>>,
+    /// The cells of the shared trees that have grown since their last export, and their mask.
+    pub grown_cells: FxHashSet<usize>,
+    pub grown_mask: SharedTreeMask,
+    /// The shared trees that the current export has met.
+    pub visited_mask: SharedTreeMask,
+    /// The current subtree may have grown anywhere.
+    pub ignores_exports: bool,
     /// Once it is set, the remaining subtrees are unknown.
     pub stop: &'a CancellationToken,
 }
 
 impl Exporter<'_> {
     /// With `hides_exits`, the exits are unknown, except those of the nested trees of conditions and assignments.
-    /// Since its last export, the tree has grown only on the paths of `states`.
+    /// Since its last export, the tree has grown only on the paths of `states`, and in shared trees.
     pub fn export_tree(&mut self, cell: usize, hides_exits: bool, states: &[&[u64]]) -> SharedTree {
         let (fields, inputs) = (self.fields, self.inputs);
         let node = self.forest.describe_cell(cell, inputs);
         // All trees may share the cell of a fault, whose export depends on `hides_exits`.
-        if let (Some(tree), []) = (&self.exported[cell], states)
+        if let (Some((tree, mask)), []) = (&self.exported[cell], states)
             && !matches!(node, TreeNode::Fault(_))
+            && mask & self.grown_mask == 0
+            && !self.ignores_exports
         {
+            self.visited_mask |= mask;
             return tree.clone();
         }
+        let outer_mask = std::mem::take(&mut self.visited_mask);
         let tree = grow_stack(|| match node {
             _ if self.stop.is_cancelled() => DecisionTree::Unknown,
             TreeNode::Unknown => DecisionTree::Unknown,
@@ -140,6 +159,15 @@ impl Exporter<'_> {
                 Selector::Occupancy(fields.find_fields(inputs, shape)),
                 self.export_cases(node, None, hides_exits, states),
             ),
+            TreeNode::Fork(cells) if let mask @ 1.. = compute_mask(self.forest, cells.start) => {
+                self.visited_mask |= mask;
+                self.ignores_exports = self.grown_cells.remove(&cells.start);
+                let tree = self.export_tree(cells.start, hides_exits, &[]);
+                self.ignores_exports = false;
+                DecisionTree::Fork(Vec::from_iter(
+                    (*tree != DecisionTree::Empty).then_some(tree),
+                ))
+            }
             TreeNode::Fork(cells) => {
                 let branches = cells.map(|cell| self.export_tree(cell, hides_exits, states));
                 DecisionTree::Fork(branches.filter(|it| **it != DecisionTree::Empty).collect())
@@ -164,7 +192,9 @@ impl Exporter<'_> {
             DecisionTree::Fork(branches) if branches.is_empty() => DecisionTree::Empty,
             tree => tree,
         });
-        self.exported[cell].insert(tree).clone()
+        self.exported[cell] = Some((tree.clone(), self.visited_mask));
+        self.visited_mask |= outer_mask;
+        tree
     }
 
     /// Codes with equal subtrees share a case. The cases ascend by their least code.

@@ -9,8 +9,9 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use fleetcheck_model::{CancellationToken, DecisionTrees, Learner, LearningError, SharedTree};
+use rustc_hash::FxHashSet;
 
-use self::export::{Exporter, FieldTable, TreeInterner};
+use self::export::{Exporter, FieldTable, SharedTreeMask, TreeInterner, compute_mask};
 use self::reached::ReachedCodes;
 use self::speculation::{CutOff, Speculator, speculate_on_task};
 use crate::fault::{Fallible, Fault};
@@ -52,7 +53,7 @@ pub struct TreeLearner {
     runner: TaskRunner,
     fields: FieldTable,
     /// See [`Exporter::exported`].
-    exported: Vec<Option<SharedTree>>,
+    exported: Vec<Option<(SharedTree, SharedTreeMask)>>,
     /// By task, the concatenated states on which its tree has grown since the last export.
     growth_states: Vec<Vec<u64>>,
     interner: TreeInterner,
@@ -401,6 +402,8 @@ impl Learner for TreeLearner {
 
     fn export_trees(&mut self, stop: &CancellationToken) -> DecisionTrees {
         self.first_export_time.get_or_insert_with(Instant::now);
+        let forest = &mut self.runner.evaluator.reader.recorder.forest;
+        let grown_cells = FxHashSet::from_iter(forest.shared_trees.grown_cells.drain(..));
         let (runner, tasks) = (&self.runner, &self.runner.tasks);
         self.interner.remove_unused_trees();
         let is_first = self.exported.is_empty();
@@ -409,6 +412,11 @@ impl Learner for TreeLearner {
         let word_count = runner.evaluator.reader.get_layout().word_count;
         let mut exporter = Exporter {
             exported: &mut self.exported,
+            grown_mask: (grown_cells.iter())
+                .fold(0, |mask, &it| mask | compute_mask(runner.get_forest(), it)),
+            grown_cells,
+            visited_mask: 0,
+            ignores_exports: false,
             fields: &self.fields,
             forest: runner.get_forest(),
             inputs: &runner.evaluator.reader.inputs,
@@ -424,12 +432,16 @@ impl Learner for TreeLearner {
             };
             list.map(export_task).collect()
         });
+        // No path leads to these at present.
+        let (grown_cells, excluded_rules) = (exporter.grown_cells, tasks.excluded_rules.clone());
+        let forest = &mut self.runner.evaluator.reader.recorder.forest;
+        forest.shared_trees.grown_cells.extend(grown_cells);
         DecisionTrees {
             rules,
             invariants,
             predicates,
             constraints,
-            excluded_rules: tasks.excluded_rules.clone(),
+            excluded_rules,
             reached_codes: self.reached.codes.clone(),
         }
     }

@@ -1,7 +1,7 @@
 //! Extends a decision tree while the evaluator runs.
 
 use super::nodes::{EMPTY, FIRST_FAULT, STEP, UNKNOWN, WRITES};
-use super::{ElementList, EncodedStep, Forest, Inputs, Query, StepBuilder, Stop};
+use super::{ElementList, EncodedStep, Forest, Inputs, Query, SharedTreeKey, StepBuilder, Stop};
 use crate::fault::{Fallible, Fault};
 
 /// Marks the index of a step that is in no tree.
@@ -85,6 +85,21 @@ impl Recorder {
     /// Starts an assignment in a recorded evaluation, and returns the cell of its nested tree.
     pub fn begin_assignment(&mut self) -> usize {
         (self.forest).follow_assignment(self.cursor.expect("the evaluation is recorded"))
+    }
+
+    /// Ends the current path in the shared tree of `key`, and returns the cell of that.
+    pub fn link_shared_tree(&mut self, key: SharedTreeKey) -> usize {
+        (self.forest).follow_shared_tree(self.cursor.expect("the evaluation is recorded"), key)
+    }
+
+    /// Makes all stamps inactive, and returns the argument of [`Self::restore_branches`].
+    pub fn suspend_branches(&mut self) -> Vec<(u64, usize)> {
+        self.last_serial += 1;
+        std::mem::replace(&mut self.branches, vec![(self.last_serial, 0)])
+    }
+
+    pub fn restore_branches(&mut self, branches: Vec<(u64, usize)>) {
+        self.branches = branches;
     }
 
     /// Continues after the assignment with the nested tree `cell`.

@@ -9,6 +9,7 @@ mod orbits;
 mod productions;
 mod regressions;
 mod reuse;
+mod shared_trees;
 mod splitting;
 mod symmetry;
 mod tables;

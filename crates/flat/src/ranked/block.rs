@@ -14,8 +14,9 @@ use crate::codec::split_at_words;
 use crate::{create_mask, get_width, run_vectorized};
 
 const COMPRESSION_LEVEL: i32 = 1;
-/// A shorter part does not repay entropy tables of its own.
-const MIN_FRAME_BYTES: usize = 1024;
+/// A shorter part does not repay entropy tables of its own. The planes of payloads differ more from each other.
+const MIN_FRAME_BYTES: usize = 16 << 10;
+const MIN_PAYLOAD_FRAME_BYTES: usize = 2 << 10;
 /// The low 3 bits of a word of a key are the number of its further bytes. With this number, 8 whole bytes follow.
 const LONG_WORD_TAG: u64 = 7;
 const MAX_WORD_BYTES: usize = 9;
@@ -76,13 +77,19 @@ impl FrameWriter<'_> {
     }
 
     /// Writes a mask of the byte planes of `words` that are not 0, and those planes.
-    fn write_planes(&mut self, words: &[u64]) {
+    fn write_planes(&mut self, words: &[u64], min_frame_bytes: usize) {
         let used_bytes = words.iter().fold(0, |bits, word| bits | word).to_le_bytes();
         let planes = (0..8).filter(|&plane| used_bytes[plane] != 0);
         (self.pending).push(planes.clone().fold(0, |mask, plane| mask | 1 << plane));
         for plane in planes {
-            (self.pending).extend(words.iter().map(|word| (word >> (8 * plane)) as u8));
-            self.end_part(MIN_FRAME_BYTES);
+            let start = self.pending.len();
+            self.pending.resize(start + words.len(), 0);
+            let pairs = self.pending[start..].iter_mut().zip(words);
+            run_vectorized(
+                #[inline(always)]
+                || pairs.for_each(|(byte, word)| *byte = (word >> (8 * plane)) as u8),
+            );
+            self.end_part(min_frame_bytes);
         }
     }
 
@@ -91,9 +98,10 @@ impl FrameWriter<'_> {
         let values = column.view_values();
         for index in 0..values.stride {
             let (words, mut previous) = (values.iterate_column(index), 0);
-            self.write_planes(&Vec::from_iter(
-                words.map(|it| it ^ std::mem::replace(&mut previous, it)),
-            ));
+            self.write_planes(
+                &Vec::from_iter(words.map(|it| it ^ std::mem::replace(&mut previous, it))),
+                MIN_FRAME_BYTES,
+            );
         }
     }
 
@@ -221,7 +229,7 @@ impl BlockCodec {
         let (states, state_length) = writer.take_frames();
         rows.payloads
             .iter()
-            .for_each(|words| writer.write_planes(words));
+            .for_each(|words| writer.write_planes(words, MIN_PAYLOAD_FRAME_BYTES));
         let (payloads, payload_length) = writer.take_frames();
         let get_size = |column: &Column| match column.is_ranked {
             true => column.get_value_count() as u32,

@@ -373,12 +373,12 @@ impl<I: Iterator<Item: SortedBlock<Error = E>>, E> Merger<I> {
         Ok(Some(window))
     }
 
+    /// The last streams go first. They hold the latest levels, which have most of the common states.
     fn remove_excluded_rows(&mut self, window: &mut RankedRows) -> Result<(), E> {
         let bound = window.get_reversed_state(window.get_row_count() - 1);
-        let mut is_excluded = vec![false; window.get_row_count()];
-        for input in &mut self.excluded {
-            let mut start = 0;
-            while input.skip_blocks(window, start) {
+        for input in self.excluded.iter_mut().rev() {
+            let (mut start, mut is_excluded) = (0, vec![false; window.get_row_count()]);
+            while window.get_row_count() > 0 && input.skip_blocks(window, start) {
                 input.load_rows(1, &self.format)?;
                 let Some(slice) = input.list_slices(Some(&bound)).pop() else {
                     break;
@@ -387,11 +387,8 @@ impl<I: Iterator<Item: SortedBlock<Error = E>>, E> Merger<I> {
                 start = window.mark_common_rows(start, slice, &mut is_excluded);
                 input.skip_rows(row_count);
             }
+            window.remove_rows(&is_excluded);
         }
-        let indexes = (0..)
-            .zip(is_excluded)
-            .filter(|(_, is_excluded)| !is_excluded);
-        window.select_rows(&Vec::from_iter(indexes.map(|(index, _)| index)));
         Ok(())
     }
 }

@@ -18,7 +18,7 @@ pub use merge::{BlockBounds, Merger, SortedBlock};
 
 use crate::codec::split_at_words;
 use crate::hash::{add_linear_hashes, compute_linear_hash, create_word_keys, scramble_linear_hash};
-use crate::{Codec, Rows, create_mask, get_width};
+use crate::{Codec, Rows, create_mask, get_width, run_vectorized};
 
 /// A state with more words is unlikely to fit into a short key, unless each word is ranked.
 const MAX_RAW_WORD_COUNT: usize = 2;
@@ -118,8 +118,11 @@ impl Column {
     #[inline(always)]
     fn insert_codes(&self, keys: &mut [Vec<u64>], start: usize, codes: impl Iterator<Item = u64>) {
         let shift = self.shift;
-        (keys[self.word][start..].iter_mut().zip(codes))
-            .for_each(|(key, code)| *key |= code << shift);
+        let pairs = keys[self.word][start..].iter_mut().zip(codes);
+        run_vectorized(
+            #[inline(always)]
+            || pairs.for_each(|(key, code)| *key |= code << shift),
+        );
     }
 }
 
@@ -210,6 +213,18 @@ impl RankedRows {
     fn select_rows(&mut self, indexes: &[u32]) {
         for words in self.keys.iter_mut().chain(&mut self.payloads) {
             *words = indexes.iter().map(|&it| words[it as usize]).collect();
+        }
+    }
+
+    /// Removes the rows whose flag in `is_removed` is set.
+    fn remove_rows(&mut self, is_removed: &[bool]) {
+        for words in self.keys.iter_mut().chain(&mut self.payloads) {
+            let mut count = 0;
+            for (index, &is_removed) in is_removed.iter().enumerate() {
+                words[count] = words[index];
+                count += usize::from(!is_removed);
+            }
+            words.truncate(count);
         }
     }
 

@@ -77,6 +77,7 @@ struct Observation {
     total_level_micros: u64,
     search_micros: u64,
     level_count: u64,
+    mean_entry_count: u64,
 }
 
 pub fn estimate_barrier_micros(member_count: u64) -> u64 {
@@ -98,6 +99,11 @@ fn select_width(observation: Observation) -> usize {
     let is_divisible = entry_count >= WIDENING_FACTOR as u64 * used_count;
     let wider = width.saturating_mul(WIDENING_FACTOR).max(1);
     let barrier_micros = estimate_barrier_micros(observation.member_count);
+    // Only a single shard can look old states up on disk. Several scan them in every level.
+    let needs_archive = observation.member_count == 1
+        && observation.level_count > MAX_SHALLOW_LEVEL_COUNT as u64
+        && observation.mean_entry_count.max(entry_count) < MIN_WIDE_LEVEL
+        && stored_bytes >= capacity / 2;
     match observation.storage {
         Storage::SetsWithKey
             if observation.thread_ratio >= MIN_SET_THREAD_RATIO
@@ -107,6 +113,7 @@ fn select_width(observation: Observation) -> usize {
             usize::MAX
         }
         Storage::SetsWithKey | Storage::SetsWithoutKey => width,
+        Storage::Flat if needs_archive => 0,
         Storage::Flat
             if width == 0
                 && observation.member_count == 1
@@ -211,6 +218,7 @@ pub fn request_width(
         total_level_micros: load.total_busy_micros / level_count.max(1),
         search_micros: ledger.elapsed_micros,
         level_count: ledger.levels.len() as u64,
+        mean_entry_count: ledger.entry_count / ledger.levels.len() as u64,
     };
     let selected = select_width(observation);
     let entry_micros = ledger.entry_count * MOVE_NANOS_PER_ENTRY / 1000;
@@ -292,25 +300,35 @@ mod tests {
         assert_eq!([100, 1000, 1_000_000].map(is_due), [false, true, true]);
     }
 
-    /// Only a single shard can look old states up on disk. Several are read whole in every level.
-    #[test]
-    #[should_panic(expected = "the search keeps its spilled shards")]
-    fn known_issue_a_deep_search_narrows_although_its_shards_are_spilled() {
-        let observation = Observation {
-            width: 1,
-            member_count: 1,
-            stored_bytes: 20 << 20,
+    fn observe_spilled_deep_search(member_count: u64) -> Observation {
+        Observation {
+            width: member_count as usize,
+            member_count,
+            stored_bytes: member_count * (20 << 20),
             memory_limit: 64 << 20,
             entry_count: 20,
+            mean_entry_count: 50,
             level_micros: 5000,
             level_count: 50_000,
             ..Observation::default()
+        }
+    }
+
+    #[test]
+    fn a_deep_search_of_one_member_narrows_although_its_shards_are_spilled() {
+        let deep = observe_spilled_deep_search(1);
+        let tail_of_wide = Observation {
+            mean_entry_count: 100_000,
+            ..deep
         };
-        assert_eq!(
-            select_width(observation),
-            0,
-            "the search keeps its spilled shards"
-        );
+        assert_eq!([deep, tail_of_wide].map(select_width), [0, 1]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the search keeps its spilled shards")]
+    fn known_issue_a_deep_search_of_several_members_narrows_although_its_shards_are_spilled() {
+        let width = select_width(observe_spilled_deep_search(4));
+        assert_eq!(width, 0, "the search keeps its spilled shards");
     }
 
     #[test]

@@ -4,19 +4,20 @@
 //! level. So it empties the set whenever that is large, and indexes those blocks as a *generation*: a
 //! Bloom filter in memory, and a hash table on disk that names the block of each state.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use fastbloom::BloomFilter;
+use fleetcheck_flat::{RankedRows, RowFormat};
 use foldhash::HashSet;
 
 use super::block::{Block, Section};
 use super::directory::Importance;
-use super::encoding::decode_entries;
+use super::encoding::decode_ranked_rows;
 use super::memory::describe_spill_error;
 use super::record_file::RecordFile;
 use crate::error::RoundResult;
-use crate::space::StateSpace;
+use crate::space::{KeyForm, StateSpace};
 
 /// A search of fewer levels scans them instead.
 pub const MIN_ARCHIVED_LEVEL: u32 = 256;
@@ -24,6 +25,9 @@ const FILTER_BITS_PER_ENTRY: usize = 10;
 const MEAN_PAGE_LENGTH: usize = 256;
 /// A page is allocated with this many slots, which it rarely exceeds.
 const PAGE_CAPACITY: usize = MEAN_PAGE_LENGTH / 4 * 5;
+
+/// Successive levels tend to return to the same old blocks, so the last ones stay decoded, up to this many words of states.
+const MAX_CACHED_WORDS: usize = 1 << 17;
 
 /// The low bits of a state's hash, and the index of its block.
 type PageSlot = [u32; 2];
@@ -39,12 +43,29 @@ fn select_page(hash: u64, page_count: usize) -> usize {
     ((u128::from(hash) * page_count as u128) >> 64) as usize
 }
 
+/// The states of a block, which need no codec, and their hashes.
+struct DecodedBlock {
+    index: usize,
+    rows: RankedRows,
+    hashes: Vec<u64>,
+}
+
+fn get_key_form(space: &impl StateSpace) -> KeyForm<'_> {
+    (space.get_key_form()).expect("only flat states are archived")
+}
+
+fn decode_states(block: &Block, form: KeyForm) -> RoundResult<RankedRows> {
+    decode_ranked_rows(block, &RowFormat::new(form.codec, 0))
+}
+
 /// The generations cover the first sections of a history.
 pub struct Archive {
     file: RecordFile,
     generations: Vec<Generation>,
     section_count: usize,
     blocks: Vec<Arc<Block>>,
+    /// The most recently used is the last.
+    cache: VecDeque<DecodedBlock>,
 }
 
 impl Drop for Archive {
@@ -60,6 +81,7 @@ impl Archive {
             generations: Vec::new(),
             section_count: 0,
             blocks: Vec::new(),
+            cache: VecDeque::new(),
         }
     }
 
@@ -82,9 +104,9 @@ impl Archive {
 
     /// Indexes the next `sections`. The pages under construction take at most `max_bytes`
     /// of memory, and all filters together twice that.
-    pub fn add_generation<S: StateSpace>(
+    pub fn add_generation(
         &mut self,
-        (space, context): (&S, &mut S::Context),
+        space: &impl StateSpace,
         sections: &[&Arc<Section>],
         max_bytes: usize,
     ) -> RoundResult {
@@ -99,7 +121,7 @@ impl Archive {
         let page_count = entry_count.div_ceil(MEAN_PAGE_LENGTH);
         let mut filter = BloomFilter::with_num_bits(entry_count * FILTER_BITS_PER_ENTRY)
             .expected_items(entry_count);
-        let (mut page_offsets, mut entries, mut hashes) = (Vec::new(), Vec::new(), Vec::new());
+        let mut page_offsets = Vec::new();
         let pass_length = (max_bytes / size_of::<[PageSlot; PAGE_CAPACITY]>()).max(1);
         while page_offsets.len() < page_count {
             let indexes = page_offsets.len()..page_count.min(page_offsets.len() + pass_length);
@@ -107,8 +129,7 @@ impl Archive {
                 Vec::from_iter(indexes.clone().map(|_| Vec::with_capacity(PAGE_CAPACITY)));
             for (index, block) in self.blocks.iter().enumerate().skip(first_index) {
                 space.get_compiled().check_abort()?;
-                decode_entries((space, context), block, false, &mut entries)?;
-                space.hash_states(context, &entries, &mut hashes);
+                let mut hashes = decode_states(block, get_key_form(space))?.hash_states();
                 hashes.retain(|&hash| indexes.contains(&select_page(hash, page_count)));
                 for &hash in &hashes {
                     let slot: PageSlot = [hash as u32, index as u32];
@@ -159,9 +180,37 @@ impl Archive {
         Ok(blocks)
     }
 
+    fn load_block(&mut self, index: usize, form: KeyForm) -> RoundResult<&DecodedBlock> {
+        let position = self.cache.iter().rposition(|block| block.index == index);
+        let block = match position.and_then(|position| self.cache.remove(position)) {
+            Some(block) => block,
+            None => {
+                let rows = decode_states(&self.blocks[index], form)?;
+                let hashes = rows.hash_states();
+                DecodedBlock {
+                    index,
+                    rows,
+                    hashes,
+                }
+            }
+        };
+        let max_count = MAX_CACHED_WORDS / (form.codec.get_word_count() + 1);
+        let mut row_count: usize = self
+            .cache
+            .iter()
+            .chain([&block])
+            .map(|it| it.hashes.len())
+            .sum();
+        while let Some(oldest) = self.cache.pop_front_if(|_| row_count > max_count) {
+            row_count -= oldest.hashes.len();
+        }
+        self.cache.push_back(block);
+        Ok(self.cache.back().expect("it was just added"))
+    }
+
     /// Returns those of `entries` whose states no generation holds, or `None` if that is all of them.
     pub fn select_new_entries<S: StateSpace>(
-        &self,
+        &mut self,
         (space, context): (&S, &mut S::Context),
         entries: &[u64],
     ) -> RoundResult<Option<Vec<u64>>> {
@@ -173,16 +222,22 @@ impl Archive {
             return Ok(None);
         }
         // Hashes only select the candidates. A visited set of those decides.
-        let mut table = space.create_table();
+        let (mut table, form) = (space.create_table(), get_key_form(space));
         for index in blocks {
             space.get_compiled().check_abort()?;
-            decode_entries((space, context), &self.blocks[index], false, &mut archived)?;
-            space.hash_states(context, &archived, &mut hashes);
-            for (entry, hash) in archived.chunks_exact(space.get_entry_length()).zip(&hashes) {
-                if searched_hashes.contains(hash) {
-                    space.insert_entries(context, &mut table, entry)?;
-                }
-            }
+            let block = self.load_block(index, form)?;
+            let rows = (0..)
+                .zip(&block.hashes)
+                .filter(|(_, hash)| searched_hashes.contains(*hash));
+            let indexes = Vec::from_iter(rows.map(|(row, _)| row));
+            archived.clear();
+            block.rows.append_selected_keys(
+                &indexes,
+                form.codec,
+                form.payload_length,
+                &mut archived,
+            );
+            space.insert_entries(context, &mut table, &archived)?;
         }
         space.close_level(context, &mut table, true)?;
         space.insert_entries(context, &mut table, entries)?;

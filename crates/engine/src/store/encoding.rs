@@ -18,7 +18,7 @@ const MIN_BLOCK_LENGTH: usize = 32;
 /// Longer blocks are hardly smaller per row.
 const MAX_BLOCK_LENGTH: usize = 1 << 15;
 /// Blocks of candidates are shorter by up to this factor, but not below the length.
-pub const MAX_DELTA_DIVISOR: usize = 8;
+const MAX_DELTA_DIVISOR: usize = 8;
 const MIN_DELTA_BLOCK_LENGTH: usize = 1536;
 /// Bounds the values of a block of large states.
 const MAX_BLOCK_WORDS: usize = 1 << 20;

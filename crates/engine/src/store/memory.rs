@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use fleetcheck_model::{MemoryTracker, memory_shares};
 use parking_lot::{Condvar, Mutex};
@@ -44,6 +44,7 @@ pub struct MemoryBudget {
     /// The threads of the current search.
     thread_count: AtomicU64,
     shard_count: AtomicU64,
+    has_flushed_table: AtomicBool,
     /// Charges are rounded to 2 to this power, which keeps most updates away from the shared counter.
     granule_shift: u32,
     /// The workspace that all threads would need for shards of the size that was seen last.
@@ -71,6 +72,7 @@ impl MemoryBudget {
             can_spill: resources.directory.is_some(),
             thread_count: AtomicU64::new(resources.thread_count as u64),
             shard_count: AtomicU64::new(1),
+            has_flushed_table: AtomicBool::new(false),
             granule_shift: (scale / GRANULE_DIVISOR)
                 .clamp(1, MAX_GRANULE_BYTES)
                 .ilog2(),
@@ -94,6 +96,17 @@ impl MemoryBudget {
 
     pub fn set_shard_count(&self, shard_count: usize) {
         self.shard_count.store(shard_count.max(1) as u64, Relaxed);
+    }
+
+    /// Records that a visited set did not fit in memory.
+    pub fn record_flushed_table(&self) {
+        self.has_flushed_table.store(true, Relaxed);
+    }
+
+    /// Returns the charged bytes. A flush frees most of them, so the memory counts as half full after the first.
+    pub fn estimate_needed_bytes(&self) -> u64 {
+        let min_bytes = u64::from(self.has_flushed_table.load(Relaxed)) * (self.memory_limit / 2);
+        self.lease.get_charged_bytes().max(min_bytes)
     }
 
     pub fn get_available_bytes(&self) -> u64 {
@@ -184,10 +197,14 @@ impl MemoryBudget {
         }
     }
 
+    /// Like [`Self::reserve_exact_workspace`], for `bytes` that exclude the buffers of the work.
+    pub fn reserve_workspace(self: &Arc<Self>, bytes: u64) -> Option<Workspace> {
+        self.reserve_exact_workspace(bytes + (BUFFER_FACTOR * bytes).min(MAX_BUFFER_BYTES))
+    }
+
     /// Waits until `bytes` fit beside the workspaces of other threads. The caller must not wait for
     /// another thread while it holds the result.
-    pub fn reserve_workspace(self: &Arc<Self>, mut bytes: u64) -> Option<Workspace> {
-        bytes += (BUFFER_FACTOR * bytes).min(MAX_BUFFER_BYTES);
+    pub fn reserve_exact_workspace(self: &Arc<Self>, mut bytes: u64) -> Option<Workspace> {
         bytes = bytes >> self.granule_shift << self.granule_shift;
         let expected_bytes = bytes * self.get_thread_count();
         if self.expected_workspace_bytes.load(Relaxed) != expected_bytes {

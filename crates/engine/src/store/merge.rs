@@ -8,20 +8,23 @@ use fleetcheck_flat::{BlockBounds, Merger, RankedRows, RowFormat, SortedBlock};
 use super::Storage;
 use super::block::{Block, Section};
 use super::encoding::{
-    MAX_DELTA_DIVISOR, decode_ranked_rows, encode_ranked_rows, estimate_row_bytes, get_block_length,
+    decode_ranked_rows, encode_ranked_rows, estimate_row_bytes, get_block_length,
+    get_delta_block_length,
 };
 use crate::error::{RoundError, RoundResult, ensure};
 use crate::space::flat::checksum_hashes;
 use crate::space::{KeyForm, StateSpace};
 use crate::{CountChecksum, Hook};
 
-/// More sections are merged in several passes. More fit if their blocks are as short as those of deltas.
-const MAX_INCLUDED_COUNT: usize = 8;
+/// One block of each included section may take this part of the memory. More sections are merged in several passes.
+const INCLUDED_DIVISOR: usize = 3;
+const MIN_INCLUDED_COUNT: usize = 8;
 /// The memory of a window with its copies, as a multiple of that of its rows.
 const WINDOW_FACTOR: usize = 5;
 const MIN_WINDOW_LENGTH: usize = 128;
-/// A longer window leaves the processor's cache.
+/// A longer window leaves the processor's cache. But it has a fixed cost for each section, which needs this many rows.
 const MAX_WINDOW_LENGTH: usize = 1 << 17;
+const MIN_SLICE_LENGTH: usize = 2048;
 
 /// Collects the blocks of a section, and moves them to disk whenever they are large.
 pub struct SectionWriter<'a> {
@@ -79,6 +82,18 @@ impl SortedBlock for StoredBlock<'_> {
     }
 }
 
+/// Returns how many of the first `sections` one pass can merge, if it holds blocks of `max_row_count` rows in all.
+fn count_fitting_sections(sections: &VecDeque<Arc<Section>>, max_row_count: usize) -> usize {
+    let row_counts = sections.iter().scan(0, |row_count, section| {
+        *row_count += (section.blocks.iter().map(|it| it.get_row_count()).max()).unwrap_or(0);
+        Some(*row_count)
+    });
+    (row_counts
+        .take_while(|&count| count <= max_row_count)
+        .count())
+    .max(MIN_INCLUDED_COUNT)
+}
+
 pub struct SectionMerger<'a, S> {
     space: &'a S,
     storage: &'a Storage,
@@ -113,16 +128,14 @@ impl<'a, S: StateSpace> SectionMerger<'a, S> {
         let mut included = Vec::from(included);
         included.sort_by_cached_key(|section| section.count_rows());
         let mut included = VecDeque::from(included);
-        let lengths = included
-            .iter()
-            .flat_map(|it| &it.blocks)
-            .map(|it| it.get_row_count());
-        let block_length = get_block_length(self.space, &self.storage.budget);
-        let factor = (block_length / lengths.max().unwrap_or(1).max(1)).clamp(1, MAX_DELTA_DIVISOR);
-        let (max_count, max_length) = (MAX_INCLUDED_COUNT * factor, block_length / factor);
-        while included.len() > max_count {
-            let count = (included.len() - max_count + 1).min(max_count);
-            let union = self.write_union(&Vec::from_iter(included.drain(..count)), max_length)?;
+        let row_capacity =
+            self.storage.budget.get_merge_bytes() as usize / estimate_row_bytes(&self.format);
+        while let count = count_fitting_sections(&included, row_capacity / INCLUDED_DIVISOR)
+            && count < included.len()
+        {
+            let sections = included.drain(..count.min(included.len() - count + 1));
+            let block_length = get_delta_block_length(self.space, &self.storage.budget);
+            let union = self.write_union(&Vec::from_iter(sections), block_length)?;
             included.push_back(union);
         }
         let key_format = RowFormat {
@@ -144,9 +157,9 @@ impl<'a, S: StateSpace> SectionMerger<'a, S> {
                 (section.iterate_row_blocks()).map(move |block| StoredBlock(block, format))
             }))
         });
-        let row_bytes = WINDOW_FACTOR * estimate_row_bytes(&self.format);
-        let window_length = self.storage.budget.get_merge_bytes() as usize / row_bytes;
-        let window_length = window_length.clamp(MIN_WINDOW_LENGTH, MAX_WINDOW_LENGTH);
+        let max_window_length = MAX_WINDOW_LENGTH.max(MIN_SLICE_LENGTH * streams[0].len());
+        let window_length =
+            (row_capacity / WINDOW_FACTOR).clamp(MIN_WINDOW_LENGTH, max_window_length);
         let mut merger = Merger::new(
             self.format.clone(),
             self.rank_length,

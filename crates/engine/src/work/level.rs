@@ -216,8 +216,11 @@ pub fn close_shards<S: StateSpace>(round: &mut Round<S>, level: u32) -> RoundRes
     let (space, shards) = (round.destinations.space, &round.destinations.shards.owned);
     let is_open = |shard: &&Arc<OwnedShard<S>>| shard.states.lock().get_level_count() <= level;
     let mut pending = Vec::from_iter(shards.iter().rev().filter(is_open));
-    // The cold shards are taken first, since they take longer.
-    pending.sort_by_cached_key(|shard| !shard.states.lock().is_warm());
+    // The longest merges are taken first, so that the threads finish together.
+    pending.sort_by_cached_key(|shard| {
+        let states = shard.states.lock();
+        (!states.is_warm()).then(|| states.estimate_closing_cost())
+    });
     let pending = Mutex::new(pending);
     let shard_count = pending.lock().len();
     (round.threads).run_until_idle(shard_count, round.destinations, |state| {
@@ -412,10 +415,11 @@ fn expand_chunks<S: StateSpace>(
     Ok(expanded)
 }
 
-/// Whether `step` is a new level that the only shard has not closed yet.
+/// Whether `step` is a new level that the only shard has not closed yet. That of a cold shard may exceed the memory.
 pub fn is_narrow<S: StateSpace>(round: &Round<S>, input: RoundInput, step: LevelStep) -> bool {
     let is_open = |shard: &Arc<OwnedShard<S>>| {
-        shard.states.lock().get_position() <= Position::new(step.level, WHOLE, 0)
+        let states = shard.states.lock();
+        states.is_warm() && states.get_position() <= Position::new(step.level, WHOLE, 0)
     };
     input.search.ledger.sharding.width == 0
         && !step.is_replay
@@ -475,6 +479,7 @@ pub fn explore_narrow_levels<S: StateSpace>(
         step.level += 1;
         if state.router.sent.count == 0
             || state.findings.violation.is_some()
+            || !shard.states.lock().is_warm()
             || inserted.entry_count >= wide_count
             || entry_count >= MAX_NARROW_ENTRIES
             || report.levels.len() >= max_level_count

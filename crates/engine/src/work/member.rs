@@ -254,7 +254,7 @@ impl<S: StateSpace> ShardExecutor<S> {
         report.weight_divisor = self.shards.space.get_weight_divisor();
         report.codec = self.shards.space.summarize_codec();
         report.load = Load {
-            stored_bytes: self.shards.storage.budget.lease.get_charged_bytes(),
+            stored_bytes: self.shards.storage.budget.estimate_needed_bytes(),
             max_busy_micros: micros,
             total_busy_micros: micros,
             max_unshared_micros: unshared_micros,

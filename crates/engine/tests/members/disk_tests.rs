@@ -205,6 +205,57 @@ fn damaged_spill_files_are_recomputed() {
     }
 }
 
+/// Batches wait for any round, and inboxes for the installation of a transfer.
+#[test]
+fn damaged_batches_and_inboxes_are_recomputed() {
+    let mut problem = create_spilling_problem();
+    problem
+        .hooks
+        .enabled
+        .extend([Hook::SkewedHash, Hook::FewShards]);
+    (
+        problem.tuning.rebalance_threshold,
+        problem.tuning.ignore_speeds,
+    ) = (Some(20), true);
+    let expected = search_alone(&problem);
+    for pattern in ["inbox", "batches"] {
+        for damage in DAMAGES {
+            let mut cluster = Cluster::new(&problem, 2);
+            cluster.run_levels(4);
+            cluster.run_until(|cluster| !cluster.list_files(0, pattern).is_empty());
+            damage_files(&cluster, pattern, damage);
+            cluster.run_round().unwrap();
+            assert_eq!(
+                cluster.members[0].engine.get_step_name(),
+                "starting",
+                "{pattern}"
+            );
+            cluster.expect_result(&expected);
+        }
+    }
+}
+
+/// The least level of an inbox is read from its first record on. No earlier sharding has a chain.
+#[test]
+fn an_interrupted_installation_leaves_no_candidates_in_an_earlier_level() {
+    let model = "var lane: 0 .. 20000; startstate lane := 0; end;
+        ruleset i: 1 .. 20000 do rule lane = 0 ==> lane := i; end; end;
+        rule lane = 1 ==> lane := 0; end;";
+    let mut problem = create_problem(model, create_plain_problem().tuning);
+    (problem.tuning.widening_threshold, problem.full_width) = (Some(100), false);
+    problem.hooks.enabled.push(Hook::FewShards);
+    problem.hooks.spill_threshold = Some(0);
+    let mut cluster = Cluster::new(&problem, 1);
+    cluster.run_until(|cluster| !cluster.list_files(0, "inbox").is_empty());
+    damage_files(&cluster, "inbox", |path| {
+        edit_file(path, |bytes| _ = bytes.pop())
+    });
+    damage_files(&cluster, "-1000000000000.", DAMAGES[0]);
+    cluster.run_round().unwrap();
+    assert_eq!(cluster.members[0].engine.get_step_name(), "starting");
+    cluster.expect_result(&search_alone(&problem));
+}
+
 #[test]
 fn damaged_deltas_of_cold_shards_are_recomputed() {
     let mut problem = create_spilling_problem();
@@ -396,6 +447,28 @@ fn a_deep_search_restores_its_checkpoint_beyond_the_first_archive_generation() {
     cluster.expect_result(&expected);
     let rebuilt_count = cluster.count_rounds("rebuilding");
     assert!(rebuilt_count <= 1, "{rebuilt_count} levels were rebuilt");
+}
+
+/// Its cold shards would scan all levels, and add a section to their indexes, in every level.
+#[test]
+fn a_deep_search_that_has_widened_returns_to_one_shard_when_it_spills() {
+    let model = "var depth: 0 .. 1599; lane: 0 .. 9999; noise: array [0 .. 3] of 0 .. 1000002;
+        procedure move(target: 0 .. 1599); begin
+          depth := target;
+          for i: 0 .. 3 do noise[i] := (target * 40 + lane) * (7919 + i) % 1000003; end;
+        end;
+        ruleset i: 0 .. 9999 do startstate lane := i; move(0); end; end;
+        rule lane < 40 ==> move((depth + 1) % 1600); end;
+        rule lane < 40 ==> move(depth / 2); end;";
+    let mut problem = create_problem(model, create_plain_problem().tuning);
+    problem.full_width = false;
+    problem.hooks.spill_threshold = Some(64 << 10);
+    problem.hooks.enabled.push(Hook::FewShards);
+    let mut cluster = Cluster::new(&problem, 1);
+    cluster.run_until(|cluster| cluster.get_phase() == "auditing");
+    assert!(cluster.count_rounds("rebalancing") >= 2);
+    assert_eq!(cluster.list_files(0, "archive").len(), 1);
+    cluster.expect_result(&search_alone(&problem));
 }
 
 #[test]

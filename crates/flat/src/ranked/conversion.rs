@@ -181,6 +181,22 @@ impl RankedRows {
         })
     }
 
+    /// Like [`Self::append_keys`], for the rows with `indexes` and without their payloads. It interns only their values.
+    pub fn append_selected_keys(
+        &self,
+        indexes: &[usize],
+        codec: &Codec,
+        payload_length: usize,
+        rows: &mut Vec<u64>,
+    ) {
+        let stride = self.format.word_count + payload_length;
+        let mut states = vec![0; indexes.len() * stride];
+        for (state, &index) in states.chunks_exact_mut(stride).zip(indexes) {
+            self.write_states(index..index + 1, Rows::new(state, stride));
+        }
+        encode_rows(codec, Rows::new(&states, stride), rows);
+    }
+
     /// Returns the same rows with the columns of `format`.
     pub(super) fn convert_columns(self, format: &RowFormat) -> Self {
         if self.format.ranked_bits == format.ranked_bits {

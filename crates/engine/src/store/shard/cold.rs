@@ -41,7 +41,7 @@ impl<S: StateSpace> Shard<S> {
     }
 
     /// Returns the cost of closing the level of a cold shard, in scanned rows.
-    fn estimate_closing_cost(&self) -> u64 {
+    pub fn estimate_closing_cost(&self) -> u64 {
         let merged_count = self.count_candidates() + self.summaries.count_due_rows(&self.history);
         (self.history.get_entry_count() + SCANS_PER_MERGE * merged_count).max(MIN_SCANNED_COUNT)
     }
@@ -110,7 +110,7 @@ impl<S: StateSpace> Shard<S> {
                 self.account_memory();
             }
             if let Some(max_bytes) = self.get_generation_bytes() {
-                self.archive_table(context, section_count, max_bytes)?;
+                self.archive_table(section_count, max_bytes)?;
             }
         }
         ensure!(
@@ -124,7 +124,7 @@ impl<S: StateSpace> Shard<S> {
             space.get_compiled().check_abort()?;
             decode_entries((&*space, context), block, true, &mut entries)?;
             decoded += space.checksum_entries(context, &entries)?;
-            if let Some(archive) = &self.archive
+            if let Some(archive) = &mut self.archive
                 && let Some(new_entries) =
                     archive.select_new_entries((&*space, context), &entries)?
             {
@@ -149,7 +149,7 @@ impl<S: StateSpace> Shard<S> {
         context: &mut S::Context,
         level: u32,
         is_disjoint: bool,
-    ) -> RoundResult<(Level, Vec<u64>)> {
+    ) -> RoundResult<Level> {
         self.encode_candidates(context)?;
         self.reset_table();
         self.encode_levels(context, self.level_count)?;
@@ -163,13 +163,9 @@ impl<S: StateSpace> Shard<S> {
                 .compact_sections(&self.history, &create_merger().without_payloads())?;
             excluded = self.summaries.list_sections(&self.history);
         }
-        let (mut writer, mut entries) = (SectionWriter::new(space, storage), Vec::new());
-        create_merger().visit_difference(&self.candidates, &excluded, |rows| {
-            if self.is_sole {
-                rows.append_keys(form.codec, form.payload_length, &mut entries);
-            }
-            writer.append_rows(rows)
-        })?;
+        let mut writer = SectionWriter::new(space, storage);
+        create_merger()
+            .visit_difference(&self.candidates, &excluded, |rows| writer.append_rows(rows))?;
         let section = writer.into_section();
         (closed.count_checksum, closed.entry_count) = (section.tally, section.count_rows());
         let count_bytes = |sections: &[Arc<Section>]| {
@@ -195,7 +191,7 @@ impl<S: StateSpace> Shard<S> {
             }));
             self.is_warm = false;
         }
-        Ok((closed, entries))
+        Ok(closed)
     }
 
     /// Counts the union of the closed levels, which differs from their sum if two have a state.

@@ -203,10 +203,10 @@ impl<S: StateSpace> Shard<S> {
             self.space.get_table_bytes(&self.table),
         );
         let bytes = self.estimate_sorting_bytes(self.count_open_entries());
-        budget.reserve_workspace(match self.is_warm {
-            true => bytes.max(WORKSPACE_FACTOR * table_bytes as u64),
-            false => bytes.max(self.estimate_merge_bytes()),
-        })
+        match self.is_warm {
+            true => budget.reserve_workspace(bytes.max(WORKSPACE_FACTOR * table_bytes as u64)),
+            false => budget.reserve_exact_workspace(bytes.max(self.estimate_merge_bytes())),
+        }
     }
 
     /// Moves the entries of `channel` from `inbox` to the open level.
@@ -227,13 +227,14 @@ impl<S: StateSpace> Shard<S> {
     pub fn insert_entries(&mut self, context: &mut S::Context, entries: &[u64]) -> RoundResult {
         if self.is_table_too_large()? {
             let bytes = self.estimate_sorting_bytes(self.count_open_entries());
-            let _workspace = self.storage.budget.reserve_workspace(bytes);
+            let _workspace = self.storage.budget.reserve_exact_workspace(bytes);
+            self.storage.budget.record_flushed_table();
             self.flush_table(context)?;
         }
         self.inserted_count += (entries.len() / self.space.get_entry_length()) as u64;
         self.has_open_entries = true;
         let space = &*self.space;
-        let new_entries = match &self.archive {
+        let new_entries = match &mut self.archive {
             Some(archive) => archive.select_new_entries((space, context), entries)?,
             None => None,
         };
@@ -252,8 +253,8 @@ impl<S: StateSpace> Shard<S> {
         self.space.prepare_level(context, &mut self.table)
     }
 
-    /// Makes the open level `level` of the history. Returns it, with its entries if the shard is warm or the sole
-    /// one. See [`StateSpace::close_level`] for `is_complete`.
+    /// Makes the open level `level` of the history. Returns it, with its entries if the shard is warm.
+    /// See [`StateSpace::close_level`] for `is_complete`.
     pub fn close_level(
         &mut self,
         context: &mut S::Context,
@@ -268,7 +269,7 @@ impl<S: StateSpace> Shard<S> {
         );
         // A flat level that was closed before has no state of an earlier one.
         let is_disjoint = is_complete && self.space.get_key_form().is_some();
-        if !is_disjoint {
+        if !is_disjoint || self.uses_archive() {
             self.warm_if_profitable(context)?;
         }
         let closed = match self.is_warm || is_disjoint && self.candidates.is_empty() {
@@ -277,7 +278,10 @@ impl<S: StateSpace> Shard<S> {
                 Default::default()
             }
             true => self.close_table_level(context, level, is_complete)?,
-            false => self.close_cold_level(context, level, is_disjoint)?,
+            false => (
+                self.close_cold_level(context, level, is_disjoint)?,
+                Vec::new(),
+            ),
         };
         self.clear_candidates();
         self.level_count = level + 1;

@@ -237,12 +237,8 @@ impl<S: StateSpace> Shard<S> {
     }
 
     /// Moves the states of the visited set to the archive. They are those of the sections before `section_count`.
-    pub(super) fn archive_table(
-        &mut self,
-        context: &mut S::Context,
-        section_count: usize,
-        max_bytes: usize,
-    ) -> RoundResult {
+    pub(super) fn archive_table(&mut self, section_count: usize, max_bytes: usize) -> RoundResult {
+        self.storage.budget.record_flushed_table();
         let archive = self.archive.take();
         self.reset_table();
         let create_archive = || {
@@ -256,11 +252,7 @@ impl<S: StateSpace> Shard<S> {
             .history
             .iterate_sections(first_index)
             .take(section_count - first_index);
-        archive.add_generation(
-            (&*self.space, context),
-            &Vec::from_iter(sections),
-            max_bytes,
-        )?;
+        archive.add_generation(&*self.space, &Vec::from_iter(sections), max_bytes)?;
         (self.archive, self.is_warm) = (Some(archive), true);
         self.account_memory();
         Ok(())
@@ -280,7 +272,7 @@ impl<S: StateSpace> Shard<S> {
             && !self.has_open_entries
         {
             self.encode_levels(context, self.level_count)?;
-            self.archive_table(context, self.history.get_section_count(), max_bytes)?;
+            self.archive_table(self.history.get_section_count(), max_bytes)?;
         }
         Ok(())
     }
@@ -291,7 +283,10 @@ impl<S: StateSpace> Shard<S> {
         let is_short = self.storage.budget.get_pressure() >= Pressure::Tables;
         if S::CAN_SPILL_PACKED {
             return match self.is_table_too_large()? {
-                true => self.flush_table(context),
+                true => {
+                    self.storage.budget.record_flushed_table();
+                    self.flush_table(context)
+                }
                 false => Ok(()),
             };
         }

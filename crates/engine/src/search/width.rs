@@ -263,7 +263,8 @@ pub fn create_map(search: &mut Search, problem: &Problem) -> ShardMap {
         Some(_) => 1,
         // A change of the width repeats the last level, here that of all start states.
         None => usize::from(
-            start_state_count >= MIN_WIDE_LEVEL.max(get_widening_threshold(&problem.tuning)),
+            ledger.levels.is_empty()
+                && start_state_count >= MIN_WIDE_LEVEL.max(get_widening_threshold(&problem.tuning)),
         ),
     };
     let sharding = &mut ledger.sharding;

@@ -20,7 +20,7 @@ use crate::{EngineError, Participant, Problem, RandomPlans};
 /// The name of the last step of this process, and how many steps in a row had it.
 static LAST_STEP: Mutex<(String, u32)> = Mutex::new((String::new(), 0));
 
-/// Returns the space and the phase, in which the liveness check has three parts.
+/// Returns the space and the phase, in which the liveness check has several parts.
 fn get_step_name(search: &Search, compiled: &CompiledProblem) -> String {
     let space = (search.ledger.strategy.plan.as_ref()).map_or("flat", |_| "sets");
     let goal_count = compiled.get_description().liveness.len();
@@ -29,6 +29,7 @@ fn get_step_name(search: &Search, compiled: &CompiledProblem) -> String {
         RoundStep::Seed => "seeding",
         RoundStep::Liveness(check) if check.is_constructing_counterexample() => "counterexample",
         RoundStep::Liveness(check) if check.is_building_graph() => "liveness-graph",
+        RoundStep::Liveness(check) if check.is_pruning() => "pruning",
         RoundStep::Liveness(_) if search.ledger.liveness.decided_count < goal_count => {
             "goal-fixpoint"
         }

@@ -49,12 +49,7 @@ impl Engine {
         #[cfg(feature = "planted-faults")]
         let problem = crate::breakpoint::apply_fixed_plan(problem);
         if resources.memory_lease.is_some() {
-            let description = problem.model.get_description();
-            // The liveness check gives each thread a second expander.
-            let has_liveness =
-                !(description.liveness.is_empty() && description.cycle_queries.is_empty());
-            let expander_bytes =
-                (problem.model.count_expander_bytes() as u64) << u32::from(has_liveness);
+            let expander_bytes = problem.model.count_expander_bytes() as u64;
             let expander_limit = memory_shares::EXPANDERS.compute_bytes(resources.memory_limit);
             let max_thread_count = (resources.memory_limit / MIN_THREAD_BYTES)
                 .min(expander_limit / expander_bytes.max(1))

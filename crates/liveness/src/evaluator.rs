@@ -3,11 +3,17 @@
 use std::sync::Arc;
 
 use fleetcheck_model::{
-    BatchExpander, Description, FailureId, Firing, MemoryAccount, PropertyKind, StepClass,
-    StepPredicateId,
+    BatchExpander, Description, Expander, FailureId, Firing, MemoryAccount, PropertyKind,
+    StateCondition, StepClass, StepPredicateId,
 };
 
-use crate::{Error, Problem, Result};
+use crate::{Error, Problem, Result, create_internal_error};
+
+/// The states that one call of the expander takes.
+pub(crate) const BATCH_LENGTH: usize = StateMask::BITS as usize;
+
+/// One bit for each state of a batch.
+pub(crate) type StateMask = u128;
 
 /// The classes of a step as a bit set: the step predicates, one bit for their failure, and the
 /// fairness constraints that have the rule of the step.
@@ -19,17 +25,21 @@ pub(crate) fn get_failure_predicate(description: &Description) -> StepPredicateI
     description.step_predicate_count
 }
 
-fn get_bit_index(description: &Description, class: StepClass) -> usize {
+pub(crate) fn get_bit_index(description: &Description, class: StepClass) -> usize {
     match class {
         StepClass::Predicate(predicate) => predicate,
         StepClass::Fairness(index) => get_failure_predicate(description) + 1 + index,
     }
 }
 
+pub(crate) fn count_label_words(description: &Description) -> usize {
+    get_bit_index(description, StepClass::Fairness(description.fairness.len())).div_ceil(64)
+}
+
 /// Returns the label of each rule's steps on which no step predicate holds.
 pub(crate) fn list_rule_labels(description: &Description) -> Vec<Box<[u64]>> {
-    let bit_count = get_bit_index(description, StepClass::Fairness(description.fairness.len()));
-    let mut labels = vec![Box::from(vec![0; bit_count.div_ceil(64)]); description.rules.len()];
+    let mut labels =
+        vec![Box::from(vec![0; count_label_words(description)]); description.rules.len()];
     for (index, fairness) in description.fairness.iter().enumerate() {
         let bit = get_bit_index(description, StepClass::Fairness(index));
         for &rule in &fairness.rules {
@@ -42,7 +52,7 @@ pub(crate) fn list_rule_labels(description: &Description) -> Vec<Box<[u64]>> {
 
 impl StepLabel<'_> {
     #[inline]
-    fn has_bit(self, bit: usize) -> bool {
+    pub fn has_bit(self, bit: usize) -> bool {
         self.0[bit / 64] >> (bit % 64) & 1 == 1
     }
 
@@ -61,6 +71,8 @@ impl StepLabel<'_> {
 pub(crate) struct LabeledStep<'a> {
     /// The index of the source among the expanded states.
     pub source: usize,
+    /// The index of the successor in [`PredicateEvaluator::get_successors`].
+    pub index: usize,
     pub rule: u32,
     pub label: StepLabel<'a>,
     pub successor: &'a mut [u64],
@@ -74,6 +86,7 @@ pub struct PredicateEvaluator {
     label: Vec<u64>,
     /// The step predicates of each step of a batch.
     step_labels: Vec<u64>,
+    results: Vec<bool>,
     /// The least failure of a step predicate so far.
     pub(crate) failure: Option<FailureId>,
 }
@@ -84,12 +97,17 @@ impl PredicateEvaluator {
     }
 
     pub(crate) fn new(problem: &Problem) -> Self {
-        let description = problem.get_description();
         let mut expander = Arc::clone(&problem.model).create_expander();
         expander.set_cancellation_token(problem.stop.clone());
         if let Some(memory) = &problem.memory {
             expander.set_memory_account(MemoryAccount::new(memory));
         }
+        Self::with_expander(problem, expander)
+    }
+
+    /// `expander` must have the cancellation token and the memory of `problem`.
+    pub(crate) fn with_expander(problem: &Problem, expander: Box<dyn Expander>) -> Self {
+        let description = problem.get_description();
         let rule_labels = list_rule_labels(description);
         Self {
             batch: BatchExpander::new(expander, description, problem.stubborn_sets.clone()),
@@ -98,6 +116,7 @@ impl PredicateEvaluator {
                 .map_or(Vec::new(), |label| label.to_vec()),
             rule_labels,
             step_labels: Vec::new(),
+            results: Vec::new(),
             failure: None,
             problem: problem.clone(),
         }
@@ -113,6 +132,61 @@ impl PredicateEvaluator {
     ) -> Result<bool> {
         let result = self.batch.expander.evaluate_property(kind, index, state);
         result.map_err(|failure| describe_failure(&self.problem, failure))
+    }
+
+    /// Like [`Self::test_property`], for at most [`BATCH_LENGTH`] concatenated `states`.
+    pub(crate) fn select_property(
+        &mut self,
+        kind: PropertyKind,
+        index: usize,
+        states: &[u64],
+    ) -> Result<StateMask> {
+        let state_count = states.len() / self.problem.get_description().word_count;
+        self.results.resize(state_count, false);
+        (self
+            .batch
+            .expander
+            .evaluate_batch(kind, index, states, &mut self.results))
+        .map_err(|failure| describe_failure(&self.problem, failure))?;
+        self.problem.check_stop()?;
+        Ok((self.results.iter().rev()).fold(0, |mask, &holds| mask << 1 | StateMask::from(holds)))
+    }
+
+    /// Returns those of a batch of `states` that satisfy `condition`, whose atoms are predicates. Bits beyond
+    /// the batch are unspecified. `cache` has the predicates that are known for this batch.
+    pub(crate) fn select_condition(
+        &mut self,
+        condition: &StateCondition,
+        states: &[u64],
+        cache: &mut [Option<StateMask>],
+    ) -> Result<StateMask> {
+        let mut select = |operand| self.select_condition(operand, states, cache);
+        match *condition {
+            StateCondition::Not(ref operand) => Ok(!select(operand)?),
+            StateCondition::All(ref operands) => {
+                (operands.iter()).try_fold(StateMask::MAX, |mask, it| Ok(mask & select(it)?))
+            }
+            StateCondition::Any(ref operands) => {
+                (operands.iter()).try_fold(0, |mask, it| Ok(mask | select(it)?))
+            }
+            StateCondition::Predicate(index) => match cache[index] {
+                Some(mask) => Ok(mask),
+                None => Ok(*cache[index].insert(self.select_property(
+                    PropertyKind::Predicate,
+                    index,
+                    states,
+                )?)),
+            },
+            StateCondition::Enabled(_) => Err(create_internal_error(
+                "a stage of a query tests a fairness constraint",
+            )),
+        }
+    }
+
+    /// Returns the concatenated successors of the last call of [`Self::visit_steps`].
+    #[inline]
+    pub(crate) fn get_successors(&self) -> &[u64] {
+        self.batch.expansion.get_successors()
     }
 
     /// Calls `visit` with the steps of the concatenated `states`.
@@ -164,6 +238,7 @@ impl PredicateEvaluator {
             }
             visit(LabeledStep {
                 source,
+                index,
                 rule: transition.rule,
                 label: StepLabel(label),
                 successor,

@@ -1,7 +1,8 @@
 //! Decides liveness on the reachable states, and constructs its counterexamples.
 //!
 //! The states form a graph whose *nodes* are cores, each with a set of states; in the flat space a
-//! node is one state. Every [`Member`] stores the edges of its nodes once. A target on another
+//! node is one state. A flat graph is first *pruned* without stored edges, which decides most properties that hold.
+//! For the others, every [`Member`] stores the edges of its nodes once. A target on another
 //! member is a *replica*, which its owner keeps up to date. Both kinds of liveness are backward
 //! fixpoints over those edges, which reach a local fixpoint in each round. Where no cycle spans
 //! members, each runs its part of the fairness fixpoint in one round.
@@ -24,8 +25,8 @@ mod thread_pool;
 
 pub use check::{Check, Progress, Violation, ViolationKind};
 pub use least_state::{LeastState, OrbitFallback};
-pub use member::{Entries, Host, Member};
-pub use operation::{Operation, Report};
+pub use member::{FactTable, Host, Member};
+pub use operation::{Operation, PruningCounts, PruningOperation, Report};
 pub use problem::{PlantedFault, Problem};
 pub use space::{FlatNodes, LayeredNodes, NodeSpace};
 pub use thread_pool::{ThreadControl, ThreadPool, ThreadResults};

@@ -3,13 +3,19 @@
 //! Each node has a set of states per [`Register`]. The *region* holds the states that a path may
 //! use. Its subset *open* holds those that are not yet known to reach a target.
 
+use std::ops::Range;
+
 use fleetcheck_model::{FailureId, Obligation, StateCondition, StepClass, StepPredicateId};
 use serde::{Deserialize, Serialize};
+
+use crate::Problem;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Register {
     /// The reachable states. It is empty in a replica, and if another node has the same core.
     States,
+    /// A superset of the states that reach a fair cycle of the query with this index by steps of its suffix. It is only read.
+    Candidates(usize),
     Region,
     Open,
     /// The states in the levels of the running path search.
@@ -26,7 +32,7 @@ impl Register {
     #[inline]
     pub(crate) fn get_index(self) -> usize {
         match self {
-            Self::States => 0,
+            Self::States | Self::Candidates(_) => 0,
             Self::Region => 1,
             Self::Open => 2,
             Self::Visited => 3,
@@ -40,8 +46,10 @@ impl Register {
 /// A round runs a list of these. Replicas get the region and the open states between rounds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Operation {
-    /// Creates the edges and replicas, and counts the states.
-    Link,
+    /// Only in the flat space.
+    Prune(PruningOperation),
+    /// Replaces the edges and replicas, and counts the states.
+    Link(LinkScope),
     /// Makes the region the states of `scope` that satisfy `condition`, and those of `included`.
     /// The regions of the replicas are empty for the rest of the round.
     Restrict {
@@ -148,6 +156,120 @@ pub struct Search {
     pub is_symmetric: bool,
 }
 
+/// One round of a pass of the pruning. `members` are those that have states.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PruningOperation {
+    /// Counts the states, and tells whether a table of facts exists or fits.
+    Survey {
+        first_property: usize,
+        state_count: u128,
+    },
+    /// Adds a part of the own states to all tables.
+    InsertStates {
+        piece: usize,
+        piece_count: usize,
+        members: Vec<u32>,
+    },
+    /// Gives the table that `sender` has from an earlier epoch to the members that lack one.
+    CopyFacts { sender: u32, receivers: Vec<u32> },
+    /// Decides the states of the remaining blocks from `min_position` on.
+    DecideStates {
+        min_position: u64,
+        members: Vec<u32>,
+    },
+    /// Receives the last facts, and tests the start states.
+    Finish,
+}
+
+/// What the decided states of a pass have shown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PruningFindings {
+    /// The bits of the queries with a candidate that satisfies their entry condition.
+    pub entered_queries: u16,
+    /// A state does not reach a state that satisfies all goals of a group.
+    pub misses_goals: bool,
+    pub is_abandoned: bool,
+}
+
+/// The work of the pruning.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PruningCounts {
+    /// A state counts once for each task that has expanded it.
+    pub expanded_count: u64,
+    /// The decided components with several states.
+    pub component_count: u64,
+    /// The expanded states that a decomposition has left undecided, because they reach an unexpanded one.
+    pub postponed_count: u64,
+    /// The insertions that have met their tag.
+    pub ambiguous_count: u64,
+    /// The tasks whose undecided states have exceeded their memory.
+    pub overflow_count: u64,
+}
+
+impl PruningCounts {
+    pub fn merge(&mut self, other: Self) {
+        self.expanded_count += other.expanded_count;
+        self.component_count += other.component_count;
+        self.postponed_count += other.postponed_count;
+        self.ambiguous_count += other.ambiguous_count;
+        self.overflow_count += other.overflow_count;
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PruningReport {
+    /// After a survey: each member that has states, and whether it has the table of the pass.
+    pub members: Vec<(u32, bool)>,
+    /// After a survey: the table does not fit a member.
+    pub lacks_memory: bool,
+    /// The `min_position` of the next round, unless every block has been taken.
+    pub next_position: Option<u64>,
+    pub findings: PruningFindings,
+    pub counts: PruningCounts,
+}
+
+impl PruningReport {
+    fn merge(&mut self, other: Self) {
+        self.members.extend(other.members);
+        self.lacks_memory |= other.lacks_memory;
+        self.next_position = self.next_position.max(other.next_position);
+        self.findings.entered_queries |= other.findings.entered_queries;
+        self.findings.misses_goals |= other.findings.misses_goals;
+        self.findings.is_abandoned |= other.findings.is_abandoned;
+        self.counts.merge(other.counts);
+    }
+}
+
+/// The properties for which a graph gets edges. They index the liveness instances, and then the cycle queries.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LinkScope {
+    pub properties: Range<usize>,
+    /// Those of `properties` that the pruning has shown to have no violation or match.
+    pub verified_properties: Vec<usize>,
+    /// A fairness witness that the pruning has matched.
+    pub matched_witness: Option<usize>,
+    /// The step predicates are known not to fail on any step.
+    pub has_tested_steps: bool,
+}
+
+impl LinkScope {
+    /// Has all properties from `first_property` on.
+    pub(crate) fn create_unpruned(problem: &Problem, first_property: usize) -> Self {
+        let description = problem.get_description();
+        Self {
+            properties: first_property
+                ..description.liveness.len() + description.cycle_queries.len(),
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn needs_edges(&self, property: usize) -> bool {
+        self.properties.contains(&property)
+            && !self.verified_properties.contains(&property)
+            && self.matched_witness != Some(property)
+    }
+}
+
 /// What [`Operation::Link`] finds out about the graph.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GraphReport {
@@ -166,6 +288,7 @@ pub struct GraphReport {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     pub graph: GraphReport,
+    pub pruning: PruningReport,
     /// Whether the set that the operation changes or visits is not empty.
     pub has_states: bool,
     /// Whether the region has shrunk.
@@ -192,6 +315,7 @@ impl Report {
         merge_least(&mut graph.failure, other.graph.failure);
         graph.fairness_depths =
             std::mem::take(&mut graph.fairness_depths).max(other.graph.fairness_depths);
+        self.pruning.merge(other.pruning);
         self.work = self.work.saturating_add(other.work);
         self.has_states |= other.has_states;
         self.has_removed |= other.has_removed;

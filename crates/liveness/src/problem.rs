@@ -25,10 +25,25 @@ pub struct Problem {
 }
 
 /// Shows that tests notice a wrong fixpoint. Without the feature `planted-faults`, it has no value.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PlantedFault {
     #[cfg(feature = "planted-faults")]
     WeakenFairness,
+    /// The pruning decides a component that reaches an unexpanded state.
+    #[cfg(feature = "planted-faults")]
+    IgnoreUnexpandedStates,
+    /// The pruning drops a component in which a strong obligation is due and not met, instead of the due states.
+    #[cfg(feature = "planted-faults")]
+    SkipRefinement,
+    /// The pruning propagates no candidate within a component.
+    #[cfg(feature = "planted-faults")]
+    SkipPropagation,
+    /// Many states of the pruning are ambiguous, which must not change a result.
+    #[cfg(feature = "planted-faults")]
+    ShortenTags,
+    /// The same states share their facts.
+    #[cfg(feature = "planted-faults")]
+    IgnoreAmbiguity,
 }
 
 impl Problem {
@@ -38,6 +53,14 @@ impl Problem {
 
     pub fn has_cycle_queries(&self) -> bool {
         !self.get_description().cycle_queries.is_empty()
+    }
+
+    /// Returns the number of cycle queries that the flat space can decide.
+    pub(crate) fn count_flat_queries(&self) -> usize {
+        match self.canonicalizer {
+            Some(_) => 0,
+            None => self.get_description().cycle_queries.len(),
+        }
     }
 
     /// Lists what every fair loop of `query` must do, beginning with the fairness constraints.

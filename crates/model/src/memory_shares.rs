@@ -93,6 +93,8 @@ pub const ARCHIVED_FIXED_TABLE: Share = create_share(1, 2);
 pub const UNDIVIDED_WORKING_SET: Share = create_share(1, 6);
 /// The trials of the planner, which are not charged.
 pub const PLANNER_TRIALS: Share = create_share(1, 4);
+/// The table of facts and the undecided states of the pruning of a liveness graph.
+pub const PRUNING: Share = create_share(3, 4);
 /// The marks, the stack and the block cache of a decomposition into components.
 pub const DECOMPOSITION: Share = create_share(3, 4);
 /// Its block cache alone.

@@ -41,8 +41,8 @@ impl Conclusion {
         if !compiled.problem.check_liveness || ledger.levels.is_empty() {
             return Ok(Continuation::Finished(None));
         }
-        let has_orbits = compiled.canonicalizer.is_some() && ledger.strategy.plan.is_none();
-        let check = Check::new(self.audit.stored.count, has_orbits);
+        let (state_count, is_flat) = (self.audit.stored.count, ledger.strategy.plan.is_none());
+        let check = Check::new(state_count, is_flat, &ledger.liveness, &compiled.liveness);
         continue_liveness(check.into(), &ledger.liveness, compiled)
     }
 

@@ -329,7 +329,11 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     fn unpack_cores(&self, context: &mut Self::Context, entries: &[u64], cores: &mut Vec<u64>);
     /// Returns what `hash_cores` gives for the entries with the concatenated, unpacked `cores`.
     fn hash_unpacked_cores(&self, cores: &[u64]) -> Vec<u64>;
-    fn create_nodes(&self) -> RoundResult<Self::Nodes>;
+    /// The result may take the caches of `contexts`.
+    fn create_nodes<'a>(
+        &self,
+        contexts: impl Iterator<Item = &'a mut Self::Context>,
+    ) -> RoundResult<Self::Nodes>;
 
     /// Returns the memory that belongs to no table and cannot be spilled.
     fn get_shared_bytes(&self) -> usize {

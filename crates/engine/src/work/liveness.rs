@@ -1,9 +1,10 @@
 //! Connects a member's shards, peers, memory budget and disk to the liveness check.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use fleetcheck_liveness::{Entries, Error, Host, Member, NodeSpace, Operation, Report};
+use fleetcheck_liveness::{Error, FactTable, Host, Member, NodeSpace, Operation, Report};
 use parking_lot::{Mutex, RwLock};
 
 use super::chunk_stream::ChunkStream;
@@ -18,7 +19,7 @@ use crate::space::StateSpace;
 use crate::store::batch_store::RoundBatches;
 use crate::store::chunk::ChunkSlice;
 use crate::store::directory::Importance;
-use crate::store::memory::{MemoryAccount, Pressure, describe_spill_error};
+use crate::store::memory::{MemoryAccount, MemoryBudget, Pressure, describe_spill_error};
 use crate::store::record_file::RecordFile;
 
 /// One task loads at least this many entries, so that few blocks of the graph are partly empty.
@@ -29,15 +30,34 @@ const LOAD_TASK_WORDS: usize = 1 << 17;
 /// This member's part of the graph, from the first operation of a check to its last.
 pub struct LivenessGraph<S: StateSpace> {
     member: Member<S::Nodes>,
-    storage: GraphStorage,
+    storage: GraphStorage<S>,
 }
 
-struct GraphStorage {
+/// What a member keeps of its graph for the next epoch.
+pub struct RetainedFacts {
+    table: FactTable,
+    _memory: MemoryAccount,
+}
+
+impl<S: StateSpace> LivenessGraph<S> {
+    pub fn into_facts(self, budget: &Arc<MemoryBudget>) -> Option<RetainedFacts> {
+        let (table, mut memory) = (self.member.into_facts()?, MemoryAccount::new(budget));
+        memory.set_bytes(table.count_bytes());
+        Some(RetainedFacts {
+            table,
+            _memory: memory,
+        })
+    }
+}
+
+struct GraphStorage<S: StateSpace> {
+    /// Those that no call of [`Host::unpack_states`] uses.
+    idle_contexts: Mutex<Vec<Box<S::Context>>>,
     memory: Mutex<MemoryAccount>,
     file: RwLock<Option<RecordFile>>,
 }
 
-impl Drop for GraphStorage {
+impl<S: StateSpace> Drop for GraphStorage<S> {
     fn drop(&mut self) {
         self.file.get_mut().iter_mut().for_each(RecordFile::remove);
     }
@@ -58,11 +78,12 @@ pub fn run_operations<S: StateSpace>(
     input: RoundInput,
     operations: &[Operation],
     graph: &mut Option<LivenessGraph<S>>,
+    facts: &mut Option<RetainedFacts>,
 ) -> RoundResult<Report> {
     let destinations = round.destinations;
     let graph = match graph {
         Some(graph) => graph,
-        None => graph.insert(load_graph(round)?),
+        None => graph.insert(load_graph(round, facts.take().map(|it| it.table))?),
     };
     let host = EngineHost::new(destinations, &graph.storage, input.batches);
     let result = graph.member.run_round(operations, &host);
@@ -76,10 +97,14 @@ pub fn run_operations<S: StateSpace>(
 }
 
 /// Reads the states of the histories.
-fn load_graph<S: StateSpace>(round: &mut Round<S>) -> RoundResult<LivenessGraph<S>> {
+fn load_graph<S: StateSpace>(
+    round: &mut Round<S>,
+    facts: Option<FactTable>,
+) -> RoundResult<LivenessGraph<S>> {
     let destinations = round.destinations;
     let (shards, space) = (destinations.shards, destinations.space);
     let storage = GraphStorage {
+        idle_contexts: Mutex::default(),
         memory: Mutex::new(MemoryAccount::new(&shards.storage.budget)),
         file: shards.storage.create_temporary_file("liveness").into(),
     };
@@ -90,7 +115,14 @@ fn load_graph<S: StateSpace>(round: &mut Round<S>) -> RoundResult<LivenessGraph<
     if (shards.owned.iter()).any(|shard| !shard.states.lock().is_warm()) {
         round.threads.pool.stop_threads();
     }
-    let member = Member::new(space.create_nodes()?, thread_count, entry_count, &host)?;
+    let nodes = space.create_nodes(
+        round
+            .threads
+            .pool
+            .iterate_states()
+            .map(|it| &mut it.context),
+    )?;
+    let member = Member::new(nodes, thread_count, entry_count, facts, &host);
     round.visit_shards(|state, shard| {
         shard.states.lock().spill_if_over_budget(&mut state.context)
     })?;
@@ -106,14 +138,30 @@ fn load_graph<S: StateSpace>(round: &mut Round<S>) -> RoundResult<LivenessGraph<
     };
     let max_task_count = entry_count.div_ceil(task_length);
     round.run_task_stream(max_task_count, take_task, |state, (rank, chunks)| {
-        let (mut words, mut entries) = (Vec::new(), Entries::default());
-        for chunk in chunks {
-            chunk.read_entries(space, &mut state.context, &mut words)?;
-            space.unpack_cores(&mut state.context, &words, &mut entries.cores);
-            let words = words.chunks_exact(space.get_entry_length());
-            entries.sets.extend(words.map(|entry| space.get_set(entry)));
+        let (context, mut chunk_entries, mut entries) =
+            (&mut state.context, Vec::new(), Vec::new());
+        // The index at which each chunk ends, and its level.
+        let mut levels = Vec::new();
+        for (level, chunk) in chunks {
+            chunk.read_entries(space, context, &mut chunk_entries)?;
+            entries.append(&mut chunk_entries);
+            levels.push((entries.len(), level));
         }
-        Ok(member.add_entries(rank, &entries, &host)?)
+        let entry_length = space.get_entry_length();
+        let block_length = member.get_max_block_length() * entry_length;
+        for (index, entries) in entries.chunks(block_length).enumerate() {
+            let level = levels[levels.partition_point(|it| it.0 <= index * block_length)].1;
+            let mut cores = Vec::new();
+            match S::Nodes::IS_FLAT {
+                true => cores = space.pack_entries(context, entries).into(),
+                false => space.unpack_cores(context, entries, &mut cores),
+            }
+            let sets = entries
+                .chunks_exact(entry_length)
+                .map(|it| space.get_set(it));
+            member.add_block((rank, level), &cores, sets.collect(), &host)?;
+        }
+        Ok(())
     })?;
     round.visit_shards(|state, shard| {
         shard.states.lock().spill_if_over_budget(&mut state.context)
@@ -127,20 +175,20 @@ fn load_graph<S: StateSpace>(round: &mut Round<S>) -> RoundResult<LivenessGraph<
 fn take_load_task<S: StateSpace>(
     stream: &mut ChunkStream<S>,
     task_length: usize,
-) -> RoundResult<Option<Vec<ChunkSlice>>> {
+) -> RoundResult<Option<Vec<(u32, ChunkSlice)>>> {
     let (mut task, mut entry_count) = (Vec::new(), 0);
     while entry_count < task_length
-        && let Some((_, chunk)) = stream.take_chunk()?
+        && let Some((level, chunk)) = stream.take_chunk()?
     {
         entry_count += chunk.range.len();
-        task.push(chunk);
+        task.push((level, chunk));
     }
     Ok((!task.is_empty()).then_some(task))
 }
 
 struct EngineHost<'a, S: StateSpace> {
     destinations: &'a Destinations<'a, S>,
-    storage: &'a GraphStorage,
+    storage: &'a GraphStorage<S>,
     batches: &'a [Arc<RoundBatches>],
     sent: Mutex<Traffic>,
     received: Mutex<Traffic>,
@@ -151,7 +199,7 @@ struct EngineHost<'a, S: StateSpace> {
 impl<'a, S: StateSpace> EngineHost<'a, S> {
     fn new(
         destinations: &'a Destinations<'a, S>,
-        storage: &'a GraphStorage,
+        storage: &'a GraphStorage<S>,
         batches: &'a [Arc<RoundBatches>],
     ) -> Self {
         Self {
@@ -216,11 +264,30 @@ impl<S: StateSpace> Host<<S::Nodes as NodeSpace>::Set> for EngineHost<'_, S> {
             .collect()
     }
 
-    fn send_batch(&self, member: u32, batch: Vec<u8>) {
+    fn unpack_states(&self, packed: &[u64], range: Range<usize>) -> Vec<u64> {
+        let (space, context) = (
+            self.destinations.space,
+            self.storage.idle_contexts.lock().pop(),
+        );
+        let mut context = context.unwrap_or_else(|| space.create_context().into());
+        let (mut entries, mut states) = (Vec::new(), Vec::new());
+        space.unpack_entries(&mut context, packed, range, &mut entries);
+        space.unpack_cores(&mut context, &entries, &mut states);
+        self.storage.idle_contexts.lock().push(context);
+        states
+    }
+
+    fn send_batch(&self, members: &[u32], batch: Vec<u8>) {
         let batch = wire::compress_batch(self.destinations.space, batch);
-        *self.sent.lock() += wire::checksum_opaque_batch(&batch);
-        if let Err(error) = self.destinations.outbox.send_batch(member as usize, batch) {
-            self.error.lock().get_or_insert(error.into());
+        let traffic = wire::checksum_opaque_batch(&batch);
+        for (&member, batch) in members
+            .iter()
+            .zip(std::iter::repeat_n(batch, members.len()))
+        {
+            *self.sent.lock() += traffic;
+            if let Err(error) = self.destinations.outbox.send_batch(member as usize, batch) {
+                self.error.lock().get_or_insert(error.into());
+            }
         }
     }
 
@@ -255,6 +322,17 @@ impl<S: StateSpace> Host<<S::Nodes as NodeSpace>::Set> for EngineHost<'_, S> {
 
     fn get_free_bytes(&self) -> usize {
         self.destinations.budget.get_free_bytes() as usize
+    }
+
+    fn free_memory(&self, byte_count: usize) -> usize {
+        self.charge_memory(byte_count);
+        self.release_memory(byte_count);
+        self.get_free_bytes()
+    }
+
+    fn set_charged_bytes(&self, byte_count: usize) {
+        self.storage.memory.lock().set_bytes(byte_count);
+        self.charge_memory(0);
     }
 
     fn release_memory(&self, byte_count: usize) {

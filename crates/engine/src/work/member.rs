@@ -7,7 +7,7 @@ use fleetcheck_liveness::Operation;
 
 use super::executor::{Executor, RoundInput};
 use super::level;
-use super::liveness::{self, LivenessGraph};
+use super::liveness::{self, LivenessGraph, RetainedFacts};
 use super::owned_shards::OwnedShards;
 use super::ranking::Ranking;
 use super::round::Round;
@@ -44,6 +44,7 @@ pub struct ShardExecutor<S: StateSpace> {
     speed_factor: f64,
     threads: Threads<S>,
     liveness_graph: Option<LivenessGraph<S>>,
+    liveness_facts: Option<RetainedFacts>,
     ranking: Ranking,
     shared_memory: MemoryAccount,
     effort: Effort,
@@ -61,6 +62,7 @@ impl<S: StateSpace> ShardExecutor<S> {
         Self {
             shards: OwnedShards::new(Arc::new(space), storage.clone()),
             liveness_graph: None,
+            liveness_facts: None,
             ranking: Ranking::default(),
             capacity,
             speed_factor: 1.0,
@@ -196,19 +198,21 @@ impl<S: StateSpace> ShardExecutor<S> {
         input: RoundInput,
         operations: &[Operation],
     ) -> RoundResult<StepResult> {
-        let mut graph = self.liveness_graph.take();
+        let (mut graph, mut facts) = (self.liveness_graph.take(), self.liveness_facts.take());
         let result = self.open_round(Some(input), None, |round| {
             round.save_shards_if_due(input)?;
-            liveness::run_operations(round, input, operations, &mut graph)
+            liveness::run_operations(round, input, operations, &mut graph, &mut facts)
         });
-        self.liveness_graph = graph;
+        (self.liveness_graph, self.liveness_facts) = (graph, facts);
         result
             .map(StepResult::Liveness)
             .inspect_err(|_| self.discard_liveness_graph())
     }
 
     fn discard_liveness_graph(&mut self) {
-        self.liveness_graph = None;
+        if let Some(graph) = self.liveness_graph.take() {
+            self.liveness_facts = graph.into_facts(&self.shards.storage.budget);
+        }
         *self.shards.has_liveness_graph.get_mut() = false;
     }
 

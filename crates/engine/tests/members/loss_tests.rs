@@ -105,7 +105,10 @@ fn a_loss_in_any_round_keeps_the_lasso() {
 
 #[test]
 fn decided_properties_are_not_repeated_after_a_loss() {
-    let problem = create_problem(RING, create_tuning());
+    // The properties that hold need several passes, each with rounds of its own.
+    let copies = "ruleset copy: 1 .. 150 do liveness position = 1 leadsto position = 0; end;";
+    let text = RING.replace("liveness position = 1 leadsto position = 0;", copies);
+    let problem = create_problem(&text, create_tuning());
     let mut cluster = Cluster::new(&problem, 6);
     cluster.run_until(|cluster| cluster.get_phase() == "counterexample");
     let round_count = cluster.count_rounds("liveness");

@@ -71,13 +71,13 @@ fn a_wide_run_hands_half_of_its_workers_to_another_submitter() {
 }
 
 #[test]
-#[should_panic(expected = "the liveness check keeps its workers")]
-fn known_issue_a_liveness_check_hands_half_of_its_workers_over() {
+fn a_liveness_check_hands_half_of_its_workers_over() {
+    // The properties need over 100 passes, during which the leaving members hand their chains over.
     let sandbox = Sandbox::new(
         "var digits: array [0 .. 3] of 0 .. 5; startstate clear digits; end;
          ruleset index: 0 .. 3 do
            fair rule true ==> digits[index] := (digits[index] + 1) % 6; end;
-           liveness digits[index] = 0 leadsto digits[index] = 5;
+           ruleset copy: 1 .. 400 do liveness digits[index] = 0 leadsto digits[index] = 5; end;
          end;",
     );
     sandbox.write_file("endless.m", ENDLESS);
@@ -87,13 +87,13 @@ fn known_issue_a_liveness_check_hands_half_of_its_workers_over() {
     cluster.wait_for_hits(4);
     let second = cluster.submit_model("endless.m --submitter second");
     wait_until(|| count_members(&cluster, second) > 0);
-    sandbox.set_breakpoint("fairness-fixpoint", 5);
-    cluster.wait_for_hits(2);
-    assert_eq!(
-        count_members(&cluster, first),
-        2,
-        "the liveness check keeps its workers"
-    );
+    (cluster.workers.iter()).for_each(|&worker| cluster.wait_for_stop_request(worker));
+    // The run cannot finish in a new epoch before its members are counted.
+    sandbox.set_breakpoint("flat/inventory", 0);
+    wait_until(|| count_members(&cluster, first) == 2);
+    sandbox.remove_breakpoint();
+    assert_eq!(cluster.wait_for_result(first, 0)["states"], 1296);
+    assert_eq!(cluster.list_evictions(), []);
 }
 
 #[test]

@@ -63,11 +63,7 @@ fn a_terminated_worker_of_the_cluster_file_is_drained() {
     let outcome = run_with_fault(|cluster, sandbox| {
         cluster.signal_node(4, Signal::TERM);
         let log_path = cluster.get_log_path(4).with_file_name("node.log");
-        wait_until(|| {
-            fs::read_to_string(&log_path)
-                .unwrap()
-                .contains("stopping at the next commit")
-        });
+        cluster.wait_for_stop_request(4);
         sandbox.set_breakpoint("flat/auditing", 0);
         wait_until(|| {
             fs::read_to_string(&log_path)

@@ -298,39 +298,6 @@ Symmetry == Permutations(Node)
     }
 }
 
-/// Asserts that the check of the property `Live` with these `definitions` ends within 6 s.
-fn assert_check_ends(definitions: &str, options: &str) {
-    let sandbox = Sandbox::new("");
-    sandbox.write_file(
-        "Model.tla",
-        format!("---- MODULE Model ----\nEXTENDS Naturals\n{definitions}\n===="),
-    );
-    sandbox.write_file("Model.cfg", "SPECIFICATION Spec PROPERTY Live");
-    let check = format!(
-        "check Model.tla --space flat --threads 2 --deadline 6s --memory-limit 500MiB --json {options}"
-    );
-    let output = sandbox.create_command(&check).output().unwrap();
-    let result: Value = serde_json::from_slice(&output.stdout).unwrap();
-    assert!(
-        result["verdict"] != "incomplete" && result["simulation"].is_null(),
-        "the search does not end"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the search does not end")]
-fn known_issue_a_deep_fairness_check_ends_on_two_workers() {
-    let definitions = r"VARIABLES count, phase
-vars == <<count, phase>>
-Step(process) == phase' = [phase EXCEPT ![process] = (@ + 1) % 4] /\ count' = count
-Commit == phase[1] = 3 /\ count < 1000 /\ count' = count + 1 /\ phase' = phase
-Spec == /\ count = 0 /\ phase = [process \in 1..5 |-> 0]
-        /\ [][Commit \/ \E process \in 1..5 : Step(process)]_vars
-        /\ SF_vars(Commit) /\ \A process \in 1..5 : WF_vars(Step(process))
-Live == <>(count = 1000)";
-    assert_check_ends(definitions, "--local-cluster 2 --full-width");
-}
-
 #[test]
 fn a_finite_violation_is_found_behind_a_large_level() {
     let sandbox = Sandbox::new("");

@@ -144,6 +144,13 @@ impl<'a> TestCluster<'a> {
         client
     }
 
+    /// Waits until `node` has been asked to stop a run at its next commit.
+    pub fn wait_for_stop_request(&self, node: usize) {
+        let path = self.nodes[node].data_dir.join("node.log");
+        let read_log = || std::fs::read_to_string(&path).unwrap();
+        wait_until(|| read_log().contains("stopping at the next commit"));
+    }
+
     pub fn get_log_path(&self, node: usize) -> PathBuf {
         self.nodes[node].data_dir.join("log.redb")
     }

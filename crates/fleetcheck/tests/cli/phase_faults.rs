@@ -101,12 +101,20 @@ fn killing_workers_during_the_exploration_and_the_audit_changes_nothing() {
 fn killing_workers_during_the_liveness_phase_keeps_the_schedule() {
     let arguments = format!("model.m {SMALL} --const SCAN_OUTBOX=false");
     for space in ["flat", "sets"] {
-        let faults: [Fault; 2] = [
-            ("liveness-graph", 0, &[1, 5, 9, 14]),
-            ("goal-fixpoint", 2, &[0, 3, 7, 11, 15]),
-        ];
+        // After the pruning, the flat fixpoint has only two rounds.
+        let faults: &[Fault] = match space {
+            "flat" => &[
+                ("liveness-graph", 0, &[1, 5, 9]),
+                ("pruning", 7, &[14]),
+                ("goal-fixpoint", 1, &[0, 3, 7, 11, 15]),
+            ],
+            _ => &[
+                ("liveness-graph", 0, &[1, 5, 9, 14]),
+                ("goal-fixpoint", 2, &[0, 3, 7, 11, 15]),
+            ],
+        };
         let sandbox = Sandbox::new(remove_leadsto(OUTBOX));
-        check_faults(&sandbox, (&arguments, 1), space, 16, &faults);
+        check_faults(&sandbox, (&arguments, 1), space, 16, faults);
     }
 }
 
@@ -131,8 +139,15 @@ fn killing_workers_during_the_fixpoint_and_the_lasso_keeps_the_schedule() {
 fn killing_a_worker_during_a_fixpoint_that_holds_changes_nothing() {
     let murphi = format!("model.m {TINY}");
     for (arguments, space) in [(&*murphi, "flat"), (&murphi, "sets"), (OUTBOX_TLA, "flat")] {
-        let faults: [Fault; 1] = [("fairness-fixpoint", 0, &[1])];
-        check_faults(&Sandbox::new(OUTBOX), (arguments, 0), space, 3, &faults);
+        // The pruning decides a flat property that holds. In its second round a member has facts to keep.
+        let faults: [Fault; 1] = match space {
+            "flat" => [("pruning", 1, &[1])],
+            _ => [("fairness-fixpoint", 0, &[1])],
+        };
+        let sandbox = Sandbox::new(OUTBOX);
+        check_faults(&sandbox, (arguments, 0), space, 3, &faults);
+        let log = sandbox.read_file("cluster/node-3/node.log");
+        assert_eq!(log.contains("facts of an earlier epoch"), space == "flat");
     }
 }
 
@@ -163,7 +178,7 @@ fn killing_workers_during_the_liveness_phase_of_tla_on_sets_changes_nothing() {
 #[test]
 fn killing_workers_of_a_search_with_stubborn_sets_keeps_verified_liveness() {
     let arguments = format!("model.m {TINY} --por stubborn");
-    let faults: [Fault; 2] = [("exploring", 10, &[3]), ("goal-fixpoint", 2, &[0])];
+    let faults: [Fault; 2] = [("exploring", 10, &[3]), ("pruning", 2, &[0])];
     let sandbox = Sandbox::new(remove_leadsto(OUTBOX));
     let result = check_faults(&sandbox, (&arguments, 0), "flat", 4, &faults);
     assert_eq!(result["reductions"]["por"], "stubborn");
@@ -184,7 +199,7 @@ fn killing_the_busy_worker_in_the_default_configuration_changes_nothing() {
         let cluster = TestCluster::start(&sandbox, 6);
         sandbox.set_breakpoint(&format!("{space}exploring"), level);
         let run = cluster.run_command(&format!("submit {arguments}"), 0)["run_id"].as_u64();
-        for next_step in ["fairness-fixpoint", "none"] {
+        for next_step in ["fairness-fixpoint|flat/pruning", "none"] {
             let hits = cluster.wait_for_hits(1);
             let victim = (cluster.nodes.iter()).position(|node| hits.contains_key(&node.pid));
             cluster.signal_node(victim.unwrap(), Signal::KILL);

@@ -73,7 +73,7 @@ fn a_run_that_stops_in_its_search_without_symmetry_reports_orbits() {
     let command = "check model.m --json --space flat --search levels";
     let expected = sandbox.run_command(command, 0).parse_json();
     assert_eq!(expected["states"], 20);
-    sandbox.set_breakpoint("fairness-fixpoint", 0);
+    sandbox.set_breakpoint("pruning", 0);
     let mut child = (sandbox
         .create_command(command)
         .stdout(Stdio::piped())

@@ -55,22 +55,32 @@ impl Pattern {
         }
     }
 
-    /// Lists conditions of which one holds in each state whose edges the pattern follows.
+    /// Whether any fair cycle in the region of the loop is a match.
+    pub fn matches_any_cycle(&self) -> bool {
+        self.query.stages.is_empty() && self.is_unconstrained_start(0)
+    }
+
+    pub fn is_unconstrained_witness(&self) -> bool {
+        self.query.kind == QueryKind::FairnessWitness && self.matches_any_cycle()
+    }
+
+    /// Returns what holds on the steps whose edges the suffix and the loop follow, unless the pattern is finite.
+    pub fn get_final_invariant(&self) -> Option<&StepInvariant> {
+        (self.query.kind != QueryKind::FinitePrefix).then(|| match self.matches_any_cycle() {
+            true => &self.query.loop_invariant,
+            false => &self.query.suffix,
+        })
+    }
+
+    /// Lists conditions of which one holds in each state whose edges a stage before the suffix follows.
     pub fn list_source_conditions(&self) -> Vec<StateCondition> {
-        let stages = self
-            .stages
-            .iter()
-            .skip(self.is_unconstrained_start(0).into());
+        let stages = (self.query.stages.iter()).skip(self.is_unconstrained_start(0).into());
         let conditions = stages.filter_map(|stage| match stage {
             Stage::Test(_) => None,
             Stage::Repeat(invariant) => Some(invariant.source.clone()),
             Stage::Step { .. } => Some(StateCondition::TRUE),
         });
-        let mut conditions = Vec::from_iter(conditions);
-        if conditions.is_empty() && self.query.kind != QueryKind::FinitePrefix {
-            conditions.push(self.query.loop_invariant.source.clone());
-        }
-        conditions
+        conditions.collect()
     }
 
     /// Returns the steps of `stage`.

@@ -35,7 +35,7 @@ impl QueryCheck {
             start_stages(&pattern, None)
         } else {
             let restriction = Operation::Restrict {
-                scope: Register::States,
+                scope: Register::Candidates(index),
                 condition: query.suffix.conjoin(&query.loop_invariant).source,
                 included: None,
             };
@@ -85,10 +85,7 @@ impl QueryCheck {
                     Next::Finished(true) => {}
                 }
                 let pattern = create_pattern();
-                if pattern.query.kind == QueryKind::FairnessWitness
-                    && pattern.query.stages.is_empty()
-                    && pattern.query.suffix == Default::default()
-                {
+                if pattern.is_unconstrained_witness() {
                     progress.has_fair_behaviour = true;
                     return Ok(Next::Finished(None));
                 }

@@ -1,7 +1,7 @@
 //! Consecutive own nodes, which one thread at a time works on, with their cores and edges.
 
 use std::borrow::Cow;
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::sync::OnceLock;
 
 use super::Round;
@@ -13,6 +13,8 @@ use crate::{NodeSpace, Result};
 /// Bound on the nodes of a member, replicas included.
 pub const MAX_NODE_COUNT: usize = 1 << USAGE_SHIFT;
 const USAGE_SHIFT: u32 = 30;
+/// Unpacking a whole block costs about as much as unpacking this many states one by one.
+const MAX_SINGLE_UNPACK_COUNT: u32 = 16;
 
 /// The [`Usage`] above the target node, and the label.
 #[derive(Clone, Copy)]
@@ -45,7 +47,10 @@ impl Edge {
 }
 
 pub struct Block {
-    /// Only the flat space spills these.
+    pub node_count: u32,
+    /// Its level, above the fraction of the member's part of that level that precedes it.
+    pub position: u64,
+    /// Only the flat space packs and spills these.
     pub cores: Record<u64>,
     /// The index of each node's first edge and the end of the last, followed by the edges. It is
     /// empty without edges.
@@ -73,7 +78,9 @@ pub struct BlockView<'a, S: NodeSpace> {
     round: Round<'a, S>,
     block: &'a Block,
     pub first_node: u32,
-    cores: OnceCell<Cow<'a, [u64]>>,
+    packed_cores: OnceCell<Cow<'a, [u64]>>,
+    cores: OnceCell<Vec<u64>>,
+    single_unpack_count: Cell<u32>,
     edges: OnceCell<Cow<'a, [u32]>>,
 }
 
@@ -86,7 +93,9 @@ impl<'a, S: NodeSpace> BlockView<'a, S> {
             round,
             block: &round.graph.blocks[index as usize],
             first_node: index << round.graph.block_shift,
+            packed_cores: OnceCell::new(),
             cores: OnceCell::new(),
+            single_unpack_count: Cell::new(0),
             edges: OnceCell::new(),
         }
     }
@@ -100,18 +109,39 @@ impl<'a, S: NodeSpace> BlockView<'a, S> {
     }
 
     #[inline]
-    pub fn get_cores(&self) -> Result<&[u64]> {
-        if let Some(cores) = self.cores.get() {
+    pub fn get_packed_cores(&self) -> Result<&[u64]> {
+        if let Some(cores) = self.packed_cores.get() {
             return Ok(cores);
         }
         let cores = self.block.cores.load(self.round.host)?;
-        Ok(self.cores.get_or_init(|| cores))
+        Ok(self.packed_cores.get_or_init(|| cores))
     }
 
     #[inline]
-    pub fn get_core(&self, node: u32) -> Result<&[u64]> {
-        let word_count = self.round.word_count;
-        Ok(&self.get_cores()?[(node - self.first_node) as usize * word_count..][..word_count])
+    pub fn get_cores(&self) -> Result<&[u64]> {
+        let packed = self.get_packed_cores()?;
+        let unpack = || (self.round.host).unpack_states(packed, 0..self.block.node_count as usize);
+        Ok(match S::IS_FLAT {
+            true => self.cores.get_or_init(unpack),
+            false => packed,
+        })
+    }
+
+    /// Returns the state of a flat `node`, and leaves the other states of the block packed.
+    pub fn unpack_state(&self, node: u32) -> Result<Vec<u64>> {
+        let offset = (node - self.first_node) as usize;
+        Ok((self.round.host).unpack_states(self.get_packed_cores()?, offset..offset + 1))
+    }
+
+    #[inline]
+    pub fn get_core(&self, node: u32) -> Result<Cow<'_, [u64]>> {
+        let (word_count, count) = (self.round.word_count, self.single_unpack_count.get());
+        if S::IS_FLAT && count < MAX_SINGLE_UNPACK_COUNT && self.cores.get().is_none() {
+            self.single_unpack_count.set(count + 1);
+            return self.unpack_state(node).map(Cow::Owned);
+        }
+        let offset = (node - self.first_node) as usize;
+        Ok(self.get_cores()?[offset * word_count..][..word_count].into())
     }
 
     #[inline]

@@ -52,9 +52,8 @@ impl<'r, S: NodeSpace> BlockCache<'r, S> {
                 self.views[oldest] = None;
                 self.loaded_bytes -= byte_count;
             }
-            let core_bytes =
-                (size_of::<u64>() * self.round.word_count) << self.round.graph.block_shift;
-            let byte_count = core_bytes + size_of_val(view.get_edge_words()?);
+            let byte_count =
+                size_of_val(view.get_packed_cores()?) + size_of_val(view.get_edge_words()?);
             self.loaded.push_back((index, byte_count));
             self.loaded_bytes += byte_count;
             self.load_count += 1;

@@ -8,8 +8,8 @@ use super::host::{Host, Record};
 use super::index::CoreIndex;
 use super::link::{Linker, check_node_count};
 use super::threads::Threads;
-use super::{Entries, Environment, Round};
-use crate::operation::Register;
+use super::{Environment, Round, pruning};
+use crate::operation::{LinkScope, Register};
 use crate::space::{BitColumn, Column};
 use crate::{NodeSpace, Result};
 
@@ -22,63 +22,117 @@ const MAX_FLAT_BLOCK_WORDS: usize = 1 << 15;
 const LAYERED_BLOCKS_PER_THREAD: usize = 64;
 /// The index, the goals, and the sets of a pending block.
 const BYTES_PER_NODE: usize = 12;
+/// The bits of the fraction in [`Block::position`].
+const FRACTION_BITS: u32 = 24;
 
 /// A block whose position among the others is not known yet.
 pub struct PendingBlock<Set> {
     rank: usize,
+    level: u32,
     block: Block,
+    /// In the flat space, only the set that all nodes have.
     sets: Vec<Set>,
 }
 
-/// Reserves the memory that `entry_count` nodes cannot do without.
-pub fn create_graph<S: NodeSpace>(
-    space: &S,
-    entry_count: usize,
-    thread_count: usize,
-    host: &dyn Host<S::Set>,
-) -> Result<Graph<S>> {
-    host.reserve_memory(entry_count * BYTES_PER_NODE)?;
+/// Returns the bytes that the edges of `entry_count` nodes need in memory.
+pub fn count_node_bytes(entry_count: usize) -> usize {
+    entry_count * BYTES_PER_NODE
+}
+
+pub fn create_graph<S: NodeSpace>(space: &S, entry_count: usize, thread_count: usize) -> Graph<S> {
     let word_count = space.get_problem().get_description().word_count;
-    Ok(Graph::new(match S::IS_FLAT {
+    Graph::new(match S::IS_FLAT {
         true => FLAT_BLOCK_SHIFT.min(MAX_FLAT_BLOCK_WORDS.div_ceil(word_count).ilog2()),
         false => (entry_count / (LAYERED_BLOCKS_PER_THREAD * thread_count))
             .clamp(1, 1 << FLAT_BLOCK_SHIFT)
             .ilog2(),
-    }))
+    })
 }
 
-pub fn create_blocks<S: NodeSpace>(
-    graph: &Graph<S>,
-    rank: usize,
-    entries: &Entries<S::Set>,
+pub fn create_block<S: NodeSpace>(
+    (rank, level): (usize, u32),
+    cores: &[u64],
+    sets: Vec<S::Set>,
     host: &dyn Host<S::Set>,
-) -> Result<Vec<PendingBlock<S::Set>>> {
-    let word_count = (entries.cores.len() / entries.sets.len().max(1)).max(1);
-    let chunks = (entries.cores.chunks(word_count << graph.block_shift))
-        .zip(entries.sets.chunks(1 << graph.block_shift));
-    let create_block = |(cores, sets): (&[u64], &[S::Set])| {
-        let cores = match S::IS_FLAT {
-            true => Record::new(cores, host)?,
-            false => (host.reserve_memory(size_of_val(cores)))
-                .map(|()| Record::Resident(cores.into()))?,
-        };
-        let (edges, sets) = (Default::default(), sets.to_vec());
-        let block = Block { cores, edges };
-        Ok(PendingBlock { rank, block, sets })
+) -> Result<PendingBlock<S::Set>> {
+    let cores = match S::IS_FLAT {
+        true => Record::new(cores, host)?,
+        false => {
+            (host.reserve_memory(size_of_val(cores))).map(|()| Record::Resident(cores.into()))?
+        }
     };
-    chunks.map(create_block).collect()
+    let block = Block {
+        node_count: sets.len() as u32,
+        position: 0,
+        cores,
+        edges: Default::default(),
+    };
+    let sets = if S::IS_FLAT { sets[..1].to_vec() } else { sets };
+    Ok(PendingBlock {
+        rank,
+        level,
+        block,
+        sets,
+    })
 }
 
+/// Moves `pending_blocks` to `graph`, and returns the sets of each.
+pub fn order_blocks<S: NodeSpace>(
+    graph: &mut Graph<S>,
+    mut pending_blocks: Vec<PendingBlock<S::Set>>,
+) -> Vec<Vec<S::Set>> {
+    pending_blocks.sort_by_key(|pending| (pending.level, pending.rank));
+    for blocks in pending_blocks.chunk_by_mut(|left, right| left.level == right.level) {
+        let block_count = blocks.len() as u64;
+        for (pending, index) in blocks.iter_mut().zip(0..) {
+            pending.block.position = (u64::from(pending.level) << FRACTION_BITS)
+                + (index << FRACTION_BITS) / block_count;
+        }
+    }
+    let sets;
+    (graph.blocks, sets) = (pending_blocks.into_iter())
+        .map(|it| (it.block, it.sets))
+        .unzip();
+    sets
+}
+
+/// Frees all but the blocks' cores and the table of facts. Returns the bytes that remain charged.
+pub fn remove_edges<S: NodeSpace>(graph: &mut Graph<S>) -> usize {
+    let (blocks, facts) = (std::mem::take(&mut graph.blocks), graph.facts.take());
+    *graph = Graph {
+        blocks,
+        facts,
+        ..Graph::new(graph.block_shift)
+    };
+    (graph.blocks.iter_mut()).for_each(|block| block.edges = Default::default());
+    let core_bytes = graph
+        .blocks
+        .iter()
+        .filter_map(|block| block.cores.get_resident())
+        .map(size_of_val);
+    core_bytes.sum::<usize>() + graph.facts.as_ref().map_or(0, |table| table.count_bytes())
+}
+
+/// `sets` is the result of [`order_blocks`].
 pub fn build_graph<S: NodeSpace>(
     threads: &mut Threads<S>,
     environment: Environment<S>,
     graph: &mut Graph<S>,
-    pending_blocks: Vec<PendingBlock<S::Set>>,
+    sets: &[Vec<S::Set>],
+    scope: &LinkScope,
 ) -> Result {
-    create_nodes(threads, environment, graph, pending_blocks)?;
+    create_nodes(threads, environment, graph, sets, scope)?;
+    pruning::record_facts(threads, environment, graph, scope)?;
+    let entry_count = graph.blocks.iter().map(|it| it.node_count as usize).sum();
+    // The table only saves work after a fault.
+    if !(environment.host).try_reserve_memory(count_node_bytes(entry_count)) {
+        pruning::discard_table(environment, graph);
+        (environment.host).reserve_memory(count_node_bytes(entry_count))?;
+    }
+    threads.extend_vector(&mut graph.index.slots, CoreIndex::count_slots(entry_count))?;
     fill_index(threads, environment, graph)?;
     let round = environment.open_round(graph);
-    let (linker, block_count) = (Linker::new(round), graph.blocks.len());
+    let (linker, block_count) = (Linker::new(round, scope), graph.blocks.len());
     threads.run_tasks(round, block_count, |worker, index| {
         linker.link_block(worker, round, block_count - 1 - index)
     })?;
@@ -105,29 +159,31 @@ fn create_nodes<S: NodeSpace>(
     threads: &mut Threads<S>,
     environment: Environment<S>,
     graph: &mut Graph<S>,
-    mut pending_blocks: Vec<PendingBlock<S::Set>>,
+    sets: &[Vec<S::Set>],
+    scope: &LinkScope,
 ) -> Result {
-    pending_blocks.sort_by_key(|pending| pending.rank);
-    let node_count = pending_blocks.len() << graph.block_shift;
+    let node_count = graph.blocks.len() << graph.block_shift;
     check_node_count(node_count)?;
-    let sets: Vec<_>;
-    (graph.blocks, sets) = (pending_blocks.into_iter())
-        .map(|it| (it.block, it.sets))
-        .unzip();
     (environment.host).reserve_memory(graph.extend_columns(Register::Cycles, node_count))?;
     if !environment.is_single_member {
         (graph.changed_nodes.insert(BitColumn::default())).extend_nodes(node_count);
     }
-    if S::IS_FLAT && !(environment.space.get_problem().get_description().liveness).is_empty() {
+    let goal_count = environment
+        .space
+        .get_problem()
+        .get_description()
+        .liveness
+        .len();
+    if S::IS_FLAT && (0..goal_count).any(|goal| scope.needs_edges(goal)) {
         threads.extend_vector(&mut graph.reached_goals, node_count)?;
     }
     // No garbage collection may run before the column holds every set.
     let column = graph.get_column(Register::States);
-    for (block, sets) in sets.iter().enumerate() {
-        column.store_sets(graph.get_block_range(block).start, sets);
+    for (index, (block, sets)) in graph.blocks.iter().zip(sets).enumerate() {
+        let sets = sets.repeat(block.node_count as usize / sets.len());
+        column.store_sets(graph.get_block_range(index).start, &sets);
     }
-    let slot_count = CoreIndex::count_slots(sets.iter().map(Vec::len).sum());
-    threads.extend_vector(&mut graph.index.slots, slot_count)
+    Ok(())
 }
 
 /// Of several nodes with one core, one takes all states.
@@ -144,7 +200,7 @@ fn fill_index<S: NodeSpace>(
         for (node, mut first) in graph.index.insert_nodes(view.first_node, cores) {
             let core = view.get_core(node)?;
             if BlockView::new(round, first).get_core(first)? != core {
-                first = *collisions.lock().entry(Box::from(core)).or_insert(node);
+                first = *collisions.lock().entry(Box::from(&*core)).or_insert(node);
             }
             pairs
                 .lock()
@@ -153,7 +209,7 @@ fn fill_index<S: NodeSpace>(
         Ok(())
     })?;
     merge_duplicates(threads, round, pairs.into_inner())?;
-    graph.index.collisions = collisions.into_inner();
+    graph.index.set_collisions(collisions.into_inner());
     Ok(())
 }
 

@@ -7,7 +7,7 @@ use super::host::Record;
 use super::node::is_empty;
 use super::outbox::{Channel, MessageBatch};
 use super::threads::{Threads, Worker};
-use super::{Round, search};
+use super::{Round, pruning, search};
 use crate::operation::Register;
 use crate::space::Column;
 use crate::{NodeSpace, Result, create_internal_error};
@@ -20,14 +20,15 @@ pub fn receive_batch<S: NodeSpace>(
     continues: bool,
 ) -> Result {
     let create_error = || create_internal_error("a batch is malformed");
-    let (
-        channel,
-        MessageBatch::<Vec<u8>> {
-            mut numbers,
-            cores,
-            sets,
-        },
-    ) = postcard::from_bytes(bytes).map_err(|_| create_error())?;
+    let (channel, bytes) = postcard::take_from_bytes(bytes).map_err(|_| create_error())?;
+    if let Channel::Pruning(channel) = channel {
+        return pruning::receive_batch(worker, round, channel, bytes);
+    }
+    let MessageBatch::<Vec<u8>> {
+        mut numbers,
+        cores,
+        sets,
+    } = postcard::from_bytes(bytes).map_err(|_| create_error())?;
     if channel == Channel::Successors && !continues {
         return Ok(());
     }
@@ -36,7 +37,7 @@ pub fn receive_batch<S: NodeSpace>(
     let lengths = match channel {
         Channel::Successors => [word_count, 1],
         Channel::Subscriptions(_) => [word_count, 0],
-        Channel::Updates => [0, 2],
+        _ => [0, 2],
     };
     if graph.index.slots.is_empty()
         || lengths.map(|length| length * numbers.len()) != [cores.len(), sets.len()]
@@ -63,7 +64,7 @@ pub fn receive_batch<S: NodeSpace>(
                 graph.update_node(replica, sets[0], sets[1]);
             }
         }
-        Channel::Successors => search::receive_states(worker, round, &cores, &sets)?,
+        _ => search::receive_states(worker, round, &cores, &sets)?,
     }
     Ok(())
 }

@@ -4,10 +4,12 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
 use super::block::Block;
 use super::host::Record;
 use super::index::CoreIndex;
+use super::pruning::{FactTable, Pruning};
 use crate::NodeSpace;
 use crate::operation::Register;
 use crate::space::{BitColumn, Column};
@@ -30,6 +32,11 @@ pub struct Graph<S: NodeSpace> {
     /// In the flat space with goals: bit `i` is set if the own node is known to reach each goal
     /// whose index is `i` modulo 8.
     pub reached_goals: Vec<AtomicU8>,
+    /// The running pass of the pruning, and the table of the last one.
+    pub pruning: Option<Pruning>,
+    pub facts: Option<FactTable>,
+    /// By query, unless every state is a candidate.
+    pub candidates: FxHashMap<usize, S::Column>,
     /// In the layered space: the sweep in which the region or the open states last changed.
     pub versions: Vec<AtomicU32>,
     /// Counts the rounds and sweeps.
@@ -56,6 +63,9 @@ impl<S: NodeSpace> Graph<S> {
             index: CoreIndex::default(),
             columns: Vec::new(),
             reached_goals: Vec::new(),
+            pruning: None,
+            facts: None,
+            candidates: FxHashMap::default(),
             versions: Vec::new(),
             version: 0,
             replica_cores: Vec::new(),
@@ -80,7 +90,10 @@ impl<S: NodeSpace> Graph<S> {
 
     #[inline]
     pub fn get_column(&self, register: Register) -> &S::Column {
-        &self.columns[register.get_index()]
+        match register {
+            Register::Candidates(query) if let Some(column) = self.candidates.get(&query) => column,
+            _ => &self.columns[register.get_index()],
+        }
     }
 
     #[inline]

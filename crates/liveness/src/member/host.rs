@@ -1,6 +1,7 @@
 //! What a member needs from its surroundings, and the data that it may move to disk there.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use bytemuck::Pod;
 
@@ -14,8 +15,11 @@ pub trait Host<Set>: Sync {
     /// Returns the member that owns each of the concatenated `cores`. All members agree, in every
     /// round.
     fn find_owners(&self, cores: &[u64]) -> Vec<u32>;
-    /// Delivers `batch` to another member, exactly once, as an input of its next round.
-    fn send_batch(&self, member: u32, batch: Vec<u8>);
+    /// Returns the concatenated states with the indexes `range` in `packed`, which is a block of the flat
+    /// space that [`Member::add_block`](crate::Member::add_block) has got.
+    fn unpack_states(&self, packed: &[u64], range: Range<usize>) -> Vec<u64>;
+    /// Delivers `batch` to each of the other `members`, exactly once, as an input of its next round.
+    fn send_batch(&self, members: &[u32], batch: Vec<u8>);
     /// Returns one of the batches of the previous round that no call has returned yet.
     fn receive_batch(&self) -> Result<Option<Vec<u8>>>;
     /// Charges memory that the graph cannot do without. Returns
@@ -25,6 +29,10 @@ pub trait Host<Set>: Sync {
     fn try_reserve_memory(&self, byte_count: usize) -> bool;
     /// Returns the bytes that can still be charged.
     fn get_free_bytes(&self) -> usize;
+    /// Like [`Self::get_free_bytes`], after it has discarded what can be rebuilt if `byte_count` more would be scarce.
+    fn free_memory(&self, byte_count: usize) -> usize;
+    /// Replaces all charges so far.
+    fn set_charged_bytes(&self, byte_count: usize);
     fn release_memory(&self, byte_count: usize);
     /// Releases the free memory that the calling thread caches, if the process needs it.
     fn release_thread_memory(&self) {}

@@ -7,7 +7,7 @@
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 /// The node of a core that the index lacks.
 pub const NO_NODE: u32 = u32::MAX;
@@ -17,12 +17,19 @@ pub const NO_NODE: u32 = u32::MAX;
 pub struct CoreIndex {
     /// Each is 0, or the low half of a hash above 1 plus a node. There are more than nodes.
     pub slots: Vec<AtomicU64>,
-    pub collisions: FxHashMap<Box<[u64]>, u32>,
+    collisions: FxHashMap<Box<[u64]>, u32>,
+    /// The tags of `collisions`, so that other cores are hashed only once.
+    colliding_tags: FxHashSet<u64>,
 }
 
 impl CoreIndex {
     pub fn count_slots(node_count: usize) -> usize {
         node_count + node_count / 4 + 1
+    }
+
+    pub fn set_collisions(&mut self, collisions: FxHashMap<Box<[u64]>, u32>) {
+        self.colliding_tags = (collisions.keys().map(|core| self.locate_core(core).1)).collect();
+        self.collisions = collisions;
     }
 
     /// Returns the first slot and the tag of `core`.
@@ -79,9 +86,12 @@ impl CoreIndex {
     /// Returns the node of each of `cores`, or `NO_NODE`.
     pub fn find_nodes<'a>(&self, cores: impl Iterator<Item = &'a [u64]> + Clone) -> Vec<u32> {
         let locations = self.locate_cores(cores.clone());
-        let find_node = |(core, location)| match self.collisions.get(core) {
-            Some(&node) => node,
-            None => self.find_or_insert(location, NO_NODE),
+        let find_node = |(core, location): (_, (usize, u64))| {
+            let may_collide = self.colliding_tags.contains(&location.1);
+            match may_collide.then(|| self.collisions.get(core)).flatten() {
+                Some(&node) => node,
+                None => self.find_or_insert(location, NO_NODE),
+            }
         };
         cores.zip(locations).map(find_node).collect()
     }

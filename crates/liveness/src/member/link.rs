@@ -16,33 +16,43 @@ use super::steps::{ALL_GOALS, BlockSteps};
 use super::threads::Worker;
 use super::{Entries, Round};
 use crate::check::pattern::Pattern;
-use crate::operation::Register;
+use crate::operation::{LinkScope, Register};
 use crate::space::{Column, Usage};
 use crate::{Error, NodeSpace, Problem, Result};
 
 /// What the blocks of a member share while they are linked.
 pub struct Linker {
-    /// Holds in the nodes that need edges whatever their goals are.
-    edge_condition: StateCondition,
+    /// Select the nodes that need edges whatever their goals are.
+    edge_conditions: Vec<(Register, StateCondition)>,
     /// Own nodes and replicas.
     pub node_count: AtomicUsize,
     /// In the layered space, the first replica of each block with the cores of all its replicas.
     pub replica_cores: Mutex<Vec<(usize, Vec<u64>)>>,
 }
 
-/// Returns a condition that holds in the states whose edges a cycle query follows.
-fn create_edge_condition(problem: &Problem) -> StateCondition {
+/// Lists a condition for each register. The nodes in the register that satisfy it need edges for a cycle query.
+fn list_edge_conditions(problem: &Problem, scope: &LinkScope) -> Vec<(Register, StateCondition)> {
     let description = problem.get_description();
-    let query_count = match problem.canonicalizer {
-        Some(_) => 0,
-        None => description.cycle_queries.len(),
-    };
-    let patterns = (0..query_count).map(|index| Pattern::new(problem, index, None));
-    let conditions = Vec::from_iter(patterns.flat_map(|pattern| pattern.list_source_conditions()));
+    let indexes = (0..problem.count_flat_queries())
+        .filter(|it| scope.needs_edges(description.liveness.len() + it));
+    let mut conditions = Vec::new();
+    for index in indexes {
+        let pattern = Pattern::new(problem, index, None);
+        conditions.extend(
+            pattern
+                .list_source_conditions()
+                .into_iter()
+                .map(|it| (Register::States, it)),
+        );
+        conditions.extend(
+            (pattern.get_final_invariant())
+                .map(|it| (Register::Candidates(index), it.source.clone())),
+        );
+    }
     // A step predicate must not fail on any step.
-    match description.step_predicate_count > 0 || conditions.contains(&StateCondition::TRUE) {
-        true => StateCondition::TRUE,
-        false => StateCondition::Any(conditions),
+    match description.step_predicate_count > 0 && !scope.has_tested_steps {
+        true => vec![(Register::States, StateCondition::TRUE)],
+        false => conditions,
     }
 }
 
@@ -63,11 +73,11 @@ fn evaluate_goals<S: NodeSpace>(
 }
 
 impl Linker {
-    pub fn new<S: NodeSpace>(round: Round<S>) -> Self {
+    pub fn new<S: NodeSpace>(round: Round<S>, scope: &LinkScope) -> Self {
         Self {
-            edge_condition: match S::IS_FLAT {
-                true => create_edge_condition(round.space.get_problem()),
-                false => StateCondition::TRUE,
+            edge_conditions: match S::IS_FLAT {
+                true => list_edge_conditions(round.space.get_problem(), scope),
+                false => vec![(Register::States, StateCondition::TRUE)],
             },
             node_count: round.graph.node_count.into(),
             replica_cores: Mutex::default(),
@@ -98,14 +108,22 @@ impl Linker {
             state_count =
                 state_count.saturating_add(round.space.count_states(&mut worker.context, set)?);
             let mut visitor = Visitor::new(worker, round, &view, node);
-            if let Some(goals) = graph.reached_goals.get(node as usize) {
-                goals.store(evaluate_goals(&mut visitor, set, goal_count)?, Relaxed);
+            if lacks_goal(node) {
+                let goals = &graph.reached_goals[node as usize];
+                goals.store(
+                    goals.load(Relaxed) | evaluate_goals(&mut visitor, set, goal_count)?,
+                    Relaxed,
+                );
             }
-            let is_needed = !is_empty(visitor.select_condition(set, &self.edge_condition)?);
+            let mut is_needed = false;
+            for (register, condition) in &self.edge_conditions {
+                is_needed = is_needed
+                    || !is_empty(visitor.select_condition(visitor.load_set(*register), condition)?);
+            }
             if is_needed || lacks_goal(node) {
                 sources.push(node);
                 needs_edges.push(is_needed);
-                entries.push_entry(view.get_core(node)?, set);
+                entries.push_entry(&view.get_core(node)?, set);
             }
         }
         let mut steps = BlockSteps::new(&mut worker.context, round, sources, &entries)?;

@@ -13,6 +13,7 @@ mod link;
 mod node;
 mod obligations;
 mod outbox;
+mod pruning;
 mod search;
 mod solve;
 mod steps;
@@ -28,8 +29,9 @@ use self::build::PendingBlock;
 use self::graph::Graph;
 pub use self::host::Host;
 use self::index::NO_NODE;
+pub use self::pruning::FactTable;
 use self::threads::Threads;
-use crate::operation::Register;
+use crate::operation::{PruningOperation, Register};
 use crate::space::Column;
 use crate::{NodeSpace, Operation, Report, Result, create_internal_error};
 
@@ -38,7 +40,7 @@ const RECEIVED_BYTES: usize = 2 << 20;
 
 /// Reachable states, as concatenated cores with one non-empty set each.
 #[derive(Default)]
-pub struct Entries<Set> {
+struct Entries<Set> {
     pub cores: Vec<u64>,
     pub sets: Vec<Set>,
 }
@@ -125,34 +127,58 @@ pub struct Member<S: NodeSpace> {
     threads: Threads<S>,
     graph: Graph<S>,
     pending_blocks: Mutex<Vec<PendingBlock<S::Set>>>,
+    /// Once the blocks are in the graph, their sets.
+    block_sets: Option<Vec<Vec<S::Set>>>,
 }
 
 impl<S: NodeSpace> Member<S> {
-    /// `entry_count` is the number of entries that [`Self::add_entries`] will get.
+    /// `entry_count` is the number of entries that [`Self::add_block`] will get. `facts` are from
+    /// [`Self::into_facts`] in an earlier epoch of the same search.
     pub fn new(
         space: S,
         thread_count: usize,
         entry_count: usize,
+        facts: Option<FactTable>,
         host: &dyn Host<S::Set>,
-    ) -> Result<Self> {
-        Ok(Self {
-            graph: build::create_graph(&space, entry_count, thread_count, host)?,
+    ) -> Self {
+        // The blocks leave room for what cannot be spilled.
+        host.set_charged_bytes(
+            build::count_node_bytes(entry_count) + facts.as_ref().map_or(0, FactTable::count_bytes),
+        );
+        Self {
+            graph: Graph {
+                facts,
+                ..build::create_graph(&space, entry_count, thread_count)
+            },
             space,
             threads: Threads::new(thread_count),
             pending_blocks: Mutex::default(),
-        })
+            block_sets: None,
+        }
     }
 
-    /// Adds states that this member owns, before the first round. `rank` orders the nodes: the
-    /// fixpoints are fastest in breadth-first order.
-    pub fn add_entries(
+    /// Returns what the check need not repeat in a later epoch, also after an error.
+    pub fn into_facts(self) -> Option<FactTable> {
+        self.graph.facts.filter(|table| table.is_complete)
+    }
+
+    pub fn get_max_block_length(&self) -> usize {
+        1 << self.graph.block_shift
+    }
+
+    /// Adds at most [`Self::get_max_block_length`] entries that this member owns, before the first round.
+    /// In the flat space, `cores` has the form that [`Host::unpack_states`] takes. `level` is
+    /// that of the first entry, and `rank` orders the blocks of a level: the check is fastest in breadth-first order.
+    pub fn add_block(
         &self,
-        rank: usize,
-        entries: &Entries<S::Set>,
+        (rank, level): (usize, u32),
+        cores: &[u64],
+        sets: Vec<S::Set>,
         host: &dyn Host<S::Set>,
     ) -> Result {
-        let blocks = build::create_blocks(&self.graph, rank, entries, host)?;
-        self.pending_blocks.lock().extend(blocks);
+        assert!((1..=self.get_max_block_length()).contains(&sets.len()));
+        let block = build::create_block::<S>((rank, level), cores, sets, host)?;
+        self.pending_blocks.lock().push(block);
         Ok(())
     }
 
@@ -167,6 +193,7 @@ impl<S: NodeSpace> Member<S> {
             threads,
             graph,
             pending_blocks,
+            block_sets,
         } = self;
         let environment = Environment {
             space: &*space,
@@ -175,18 +202,32 @@ impl<S: NodeSpace> Member<S> {
             is_single_member: host.is_single_member(),
             word_count: space.get_problem().get_description().word_count,
         };
-        if let [Operation::Link] = operations {
-            build::build_graph(
-                threads,
-                environment,
-                graph,
-                std::mem::take(pending_blocks.get_mut()),
-            )?;
-            return Ok(threads.take_report(space));
+        if block_sets.is_none()
+            || matches!(
+                operations,
+                [Operation::Prune(PruningOperation::Survey { .. })]
+            )
+        {
+            block_sets.get_or_insert_with(|| {
+                build::order_blocks(graph, std::mem::take(pending_blocks.get_mut()))
+            });
+            // The last round of the previous property may have sent updates.
+            while host.receive_batch()?.is_some() {}
+            host.set_charged_bytes(build::remove_edges(graph));
         }
         graph.version += 1;
         let continues = matches!(operations, [Operation::Visit { sources: None, .. }]);
         receive_batches(threads, environment.open_round(graph), continues)?;
+        match (operations, &*block_sets) {
+            ([Operation::Prune(operation)], _) => {
+                return pruning::run_operation(threads, environment, graph, operation);
+            }
+            ([Operation::Link(scope)], Some(sets)) => {
+                build::build_graph(threads, environment, graph, sets, scope)?;
+                return Ok(threads.take_report(space));
+            }
+            _ => {}
+        }
         let mut report = Report::default();
         for operation in operations {
             report = run_operation(threads, environment, graph, operation)?;
@@ -229,7 +270,11 @@ fn run_operation<S: NodeSpace>(
 ) -> Result<Report> {
     let round = environment.open_round(graph);
     match *operation {
-        Operation::Link => return Err(create_internal_error("the graph is linked already")),
+        Operation::Link(_) | Operation::Prune(_) => {
+            return Err(create_internal_error(
+                "an operation needs a round of its own",
+            ));
+        }
         Operation::Save(register) => {
             (environment.host).reserve_memory(graph.extend_columns(register, graph.node_count))?;
             let region = graph.get_column(Register::Region);

@@ -68,7 +68,7 @@ impl<'a, 'r, S: NodeSpace> Visitor<'a, 'r, S> {
         index: usize,
     ) -> Result<S::Set> {
         let core = self.view.get_core(self.node)?;
-        (self.round.space).select_property(&mut self.worker.context, core, set, (kind, index))
+        (self.round.space).select_property(&mut self.worker.context, &core, set, (kind, index))
     }
 
     /// Returns the states of `set` that satisfy `condition`.
@@ -172,7 +172,7 @@ impl<'a, 'r, S: NodeSpace> Visitor<'a, 'r, S> {
                 let mut core = state.clone();
                 let singleton =
                     (self.round.space).split_state(&mut self.worker.context, &mut core)?;
-                match core == self.view.get_core(self.node)? {
+                match core == *self.view.get_core(self.node)? {
                     true => self.intersect_sets(set, singleton)?,
                     false => S::Set::default(),
                 }

@@ -1,6 +1,8 @@
 //! The obligations that one strongly connected component of the flat space can meet, as bit sets.
 
-use fleetcheck_model::{FairnessKind, Obligation, StateCondition, StepClass, iterate_bits};
+use fleetcheck_model::{
+    FairnessKind, Obligation, PropertyKind, StateCondition, StepClass, iterate_bits,
+};
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
 
@@ -171,12 +173,23 @@ impl<'a, 'r, S: NodeSpace> ObligationTable<'a, 'r, S> {
 
     fn is_due(&mut self, obligation: usize, node: u32) -> Result<bool> {
         let view = self.blocks.get_view(node)?;
-        let mut visitor = Visitor::new(self.worker, self.round, &view, node);
-        let due = visitor.select_condition(
-            visitor.load_set(Register::States),
-            &self.obligations[obligation].due,
-        )?;
-        Ok(!is_empty(due))
+        let (space, set) = (
+            self.round.space,
+            self.round.graph.load_set(Register::States, node),
+        );
+        // The cache must not hold the unpacked states of its blocks.
+        (self.obligations[obligation].due).evaluate(&mut |atom| {
+            let selected = match *atom {
+                StateCondition::Predicate(index) => {
+                    let (state, property) =
+                        (view.unpack_state(node)?, (PropertyKind::Predicate, index));
+                    space.select_property(&mut self.worker.context, &state, set, property)?
+                }
+                _ => Visitor::new(self.worker, self.round, &view, node)
+                    .select_condition(set, atom)?,
+            };
+            Ok(!is_empty(selected))
+        })
     }
 
     /// `nodes` are those of the component.

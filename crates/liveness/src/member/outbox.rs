@@ -4,6 +4,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::Round;
+use super::pruning::PruningChannel;
 use crate::{NodeSpace, Result};
 
 /// The messages in a batch. A thread buffers one batch per member.
@@ -20,6 +21,13 @@ pub enum Channel {
     Updates,
     /// 0, a core and states for the next level of the path search.
     Successors,
+    /// These batches have a format of their own.
+    Pruning(PruningChannel),
+}
+
+/// Returns the first bytes of a batch.
+pub fn encode_channel(channel: Channel) -> Vec<u8> {
+    postcard::to_stdvec(&channel).expect("a channel is serializable")
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -81,16 +89,14 @@ fn send_batch<S: NodeSpace>(
         .rev()
         .for_each(|index| numbers[index] = numbers[index].wrapping_sub(numbers[index - 1]));
     let sets = round.space.encode_sets(context, &sets)?;
-    let bytes = postcard::to_stdvec(&(
-        channel,
-        MessageBatch {
+    let bytes = postcard::to_extend(
+        &MessageBatch {
             numbers,
             cores,
             sets,
         },
-    ));
-    round
-        .host
-        .send_batch(member, bytes.expect("a batch is serializable"));
+        encode_channel(channel),
+    );
+    (round.host).send_batch(&[member], bytes.expect("a batch is serializable"));
     Ok(())
 }

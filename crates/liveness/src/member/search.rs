@@ -124,7 +124,7 @@ fn report_least_state<S: NodeSpace>(
             &mut visitor.worker.context,
         );
         let least = &mut visitor.worker.report.least_state;
-        (visitor.round.space).find_least_state(context, core, set, search.is_symmetric, least)?;
+        (visitor.round.space).find_least_state(context, &core, set, search.is_symmetric, least)?;
     }
     Ok(())
 }
@@ -176,7 +176,8 @@ pub fn visit_level<S: NodeSpace>(
             // The targets of a level are whole orbits, unlike the predecessors of one state.
             if search.is_symmetric && !is_empty(targets) {
                 let core = visitor.view.get_core(node)?;
-                targets = space.select_sorted_states(&mut visitor.worker.context, core, targets)?;
+                targets =
+                    space.select_sorted_states(&mut visitor.worker.context, &core, targets)?;
             }
             report_least_state(visitor, targets, search)
         })
@@ -190,7 +191,7 @@ pub fn visit_level<S: NodeSpace>(
     threads.run_tasks(round, tasks.len(), |worker, task| {
         let [mut sources, mut successors] = <[Entries<S::Set>; 2]>::default();
         visit_entries(worker, round, tasks[task], |visitor, set| {
-            (visitor.view.get_core(visitor.node)).map(|core| sources.push_entry(core, set))
+            (visitor.view.get_core(visitor.node)).map(|core| sources.push_entry(&core, set))
         })?;
         let emit = |core: &[u64], set| successors.push_entry(core, set);
         space.expand_states(
@@ -233,7 +234,7 @@ pub fn find_predecessor<S: NodeSpace>(
                 &mut visitor.worker.context,
             );
             let sources =
-                (round.space).select_predecessors(context, core, set, &search.steps, state)?;
+                (round.space).select_predecessors(context, &core, set, &search.steps, state)?;
             report_least_state(visitor, sources, search)
         })
     })

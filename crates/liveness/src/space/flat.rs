@@ -2,18 +2,17 @@
 
 use std::sync::Arc;
 
-use fleetcheck_model::{FailureId, PropertyKind, StepClass};
+use fleetcheck_model::{Expander, FailureId, PropertyKind, StepClass};
 use fleetcheck_sets::SymbolicModel;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::{BitColumn, NodeSpace, Usage};
-use crate::evaluator::{LabeledStep, PredicateEvaluator, StepLabel, list_rule_labels};
+use crate::evaluator::{
+    BATCH_LENGTH, LabeledStep, PredicateEvaluator, StepLabel, list_rule_labels,
+};
 use crate::operation::Steps;
 use crate::{LeastState, Problem, Result};
-
-/// The states that one call of the expander takes.
-const BATCH_LENGTH: usize = 128;
 
 type LabelIndex = FxHashMap<Box<[u64]>, u32>;
 
@@ -25,6 +24,7 @@ pub struct FlatNodes {
     has_step_predicates: bool,
     labels: boxcar::Vec<Box<[u64]>>,
     label_index: Mutex<LabelIndex>,
+    spare_expanders: Mutex<Vec<Box<dyn Expander>>>,
 }
 
 pub struct FlatContext {
@@ -36,8 +36,14 @@ pub struct FlatContext {
 impl FlatNodes {
     /// If there are cycle queries, `symbolic` must be given whenever the model has that form,
     /// because it takes part in the choice of a counterexample.
-    pub fn new(problem: Problem, symbolic: Option<Arc<SymbolicModel>>) -> Self {
+    /// The threads take `expanders`, whose caches are warm, before they create new ones.
+    pub fn new(
+        problem: Problem,
+        symbolic: Option<Arc<SymbolicModel>>,
+        expanders: Vec<Box<dyn Expander>>,
+    ) -> Self {
         Self {
+            spare_expanders: expanders.into(),
             symbolic,
             has_step_predicates: problem.get_description().step_predicate_count > 0,
             labels: list_rule_labels(problem.get_description())
@@ -106,7 +112,10 @@ impl NodeSpace for FlatNodes {
 
     fn create_context(&self) -> FlatContext {
         FlatContext {
-            evaluator: PredicateEvaluator::new(&self.problem),
+            evaluator: match self.spare_expanders.lock().pop() {
+                Some(expander) => PredicateEvaluator::with_expander(&self.problem, expander),
+                None => PredicateEvaluator::new(&self.problem),
+            },
             label_index: LabelIndex::default(),
         }
     }
@@ -269,6 +278,10 @@ impl NodeSpace for FlatNodes {
         open: bool,
     ) -> Result<bool> {
         Ok(open)
+    }
+
+    fn get_evaluator(context: &mut FlatContext) -> Option<&mut PredicateEvaluator> {
+        Some(&mut context.evaluator)
     }
 
     fn get_failure(&self, context: &FlatContext) -> Option<FailureId> {

@@ -10,6 +10,7 @@ pub use column::{BitColumn, Column};
 pub use flat::FlatNodes;
 pub use layered::LayeredNodes;
 
+use crate::evaluator::PredicateEvaluator;
 use crate::operation::Steps;
 use crate::{Problem, Result};
 
@@ -169,6 +170,11 @@ pub trait NodeSpace: Send + Sync {
         subset: Self::Set,
     ) -> Result<Self::Set> {
         self.subtract_sets(context, whole, subset)
+    }
+
+    /// Returns the evaluator of single states, which only the flat space has.
+    fn get_evaluator(_context: &mut Self::Context) -> Option<&mut PredicateEvaluator> {
+        None
     }
 
     /// Returns the least failure of a step predicate that `context` has met.

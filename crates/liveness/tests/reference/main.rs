@@ -1,13 +1,13 @@
 //! Random queries on random models, in both spaces and on several members, against the reference.
 
 mod cluster;
+mod graph_model;
+mod graph_tests;
 
 use std::sync::Arc;
 
 use fleetcheck_codegen::compile_program;
-use fleetcheck_liveness::{
-    Entries, FlatNodes, LayeredNodes, NodeSpace, Problem, Progress, ViolationKind,
-};
+use fleetcheck_liveness::{FlatNodes, LayeredNodes, NodeSpace, Problem, Progress, ViolationKind};
 use fleetcheck_model::{
     CancellationToken, CycleQuery, FairnessKind, Model, Obligation, QueryKind, Stage,
     StateCondition, StepInvariant,
@@ -18,7 +18,7 @@ use fleetcheck_testkit::generator::{Profile, generate_model, generate_temporal_m
 use fleetcheck_testkit::reference::{Cause, Options, StateGraph};
 use fleetcheck_testkit::seeds::{Statistics, check_seeds};
 
-use crate::cluster::{Setup, find_owner, run_check};
+use crate::cluster::{Epoch, Setup, find_owner, run_epoch};
 
 const STATE_LIMIT: usize = 3000;
 
@@ -27,6 +27,8 @@ struct Case<'a> {
     problem: Problem,
     symbolic: Option<Arc<SymbolicModel>>,
     random: fastrand::Rng,
+    statistics: &'a Statistics,
+    skips_pruning: bool,
 }
 
 impl Case<'_> {
@@ -55,23 +57,29 @@ impl Case<'_> {
                 .split_state(&mut contexts[member], &mut state.clone())
                 .unwrap();
             if entries.is_empty() || self.random.u8(..32) == 0 {
-                entries.push(Entries::default());
+                entries.push(Vec::new());
             }
-            entries.last_mut().unwrap().push_entry(&core, set);
+            entries.last_mut().unwrap().push((core, set));
         }
-        let thread_count = if self.random.u8(..4) == 0 { 3 } else { 1 };
-        run_check(
+        let mut epoch = Epoch {
+            thread_count: if self.random.u8(..4) == 0 { 3 } else { 1 },
+            is_spilling: self.random.u8(..4) == 0,
+            free_bytes: self.skips_pruning.then_some(0),
+            ..Epoch::default()
+        };
+        assert!(run_epoch(
             setups,
             self.graph.states.len(),
-            thread_count,
-            self.random.u8(..4) == 0,
-        )
+            &mut epoch,
+            self.statistics
+        ));
+        epoch.progress
     }
 
     fn run_flat(&mut self, member_count: usize) -> Progress {
         let (problem, symbolic) = (self.problem.clone(), self.symbolic.clone());
         self.run_members(member_count, || Setup {
-            space: FlatNodes::new(problem.clone(), symbolic.clone()),
+            space: FlatNodes::new(problem.clone(), symbolic.clone(), Vec::new()),
             entries: Vec::new(),
             collect_garbage: Box::new(drop),
         })
@@ -194,6 +202,8 @@ fn check_model(seed: u64, weakens_fairness: bool, statistics: &Statistics) -> bo
                 .then_some(fleetcheck_liveness::PlantedFault::WeakenFairness),
         },
         random,
+        statistics,
+        skips_pruning: false,
     };
     let progress = case.run_flat(1);
     let violated_query = queries
@@ -204,7 +214,9 @@ fn check_model(seed: u64, weakens_fairness: bool, statistics: &Statistics) -> bo
     }
     let member_count = 2 + seed as usize % 3;
     assert_eq!(case.run_flat(member_count), progress);
+    case.skips_pruning = true;
     for member_count in [1, member_count] {
+        assert_eq!(case.run_flat(member_count), progress);
         assert_eq!(
             case.run_layered(member_count).as_ref().unwrap_or(&progress),
             &progress

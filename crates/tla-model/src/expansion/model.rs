@@ -513,6 +513,27 @@ impl Expander for TlaExpander {
         result.map_err(|fault| fault as FailureId)
     }
 
+    fn evaluate_batch(
+        &mut self,
+        kind: PropertyKind,
+        index: usize,
+        states: &[u64],
+        results: &mut [bool],
+    ) -> Result<(), FailureId> {
+        assert_eq!(
+            kind,
+            PropertyKind::Predicate,
+            "TLA+ has no liveness instances"
+        );
+        self.run_evaluation(Ok(()), |machine| {
+            machine.load_states(states);
+            let values = machine.test_state_predicate(index);
+            (results.iter_mut().zip(values))
+                .try_for_each(|(result, value)| value.map(|it| *result = it))
+        })
+        .map_err(|fault| fault as FailureId)
+    }
+
     fn label_steps(
         &mut self,
         states: &[u64],

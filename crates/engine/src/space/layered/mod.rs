@@ -423,7 +423,10 @@ impl StateSpace for LayeredSpace {
         cores.chunks_exact(word_count).map(hash_core).collect()
     }
 
-    fn create_nodes(&self) -> RoundResult<LayeredNodes> {
+    fn create_nodes<'a>(
+        &self,
+        _: impl Iterator<Item = &'a mut Self::Context>,
+    ) -> RoundResult<LayeredNodes> {
         let (problem, sets) = (self.compiled.liveness.clone(), Arc::clone(&self.sets));
         Ok(LayeredNodes::new(problem, sets, self.core_mask.clone()))
     }

@@ -1,0 +1,73 @@
+# Flat liveness without stored edges
+
+The code is `crates/liveness/src/member/pruning` and `check/pass.rs`. [The graph of cores](liveness.md) remains for sets, for counterexamples, and for what the pruning leaves open.
+
+## Problem
+
+Users must prove "never lost" at the size of their safety checks. The flat check copied every state in full, stored 8 bytes an edge, and then ran one fixpoint per property. These are single runs on
+4 threads of a machine whose load was one to three times its cores, so they compare CPU seconds.
+
+| Model | States | Safety | With liveness | Peak bytes a state | Largest costs |
+|---|--:|--:|--:|--:|---|
+| Outbox in Murphi, one update: a goal and a `leadsto` | 4.7e6 | 3.9 | 11.3 | 110 | Linking 24%, fixpoints 18% |
+| Producer in Murphi: a goal | 2.6e7 | 24 | 62 | 109 | |
+| Commit waves in PlusCal: `<>[]` under WF and SF | 1.6e6 | 2.4 | 8.0 | 253 | Linking 10%, fixpoints 22% |
+| Batched outbox in TLA+: two `~>`, 19 constraints | 1.5e7 | 20 | Unfinished after 85 | Over 167 | Linking 20%, labels 10% |
+| Notebook in TLA+: five properties, 13 constraints | 2.9e6 | 5.5 | Unfinished after 168 | Over 790 | Predicates on single states |
+
+## Roofline
+
+A state of the outbox costs 0.7 µs in the search, which skips about half of its firings and stores it. Any check that needs cycles must see every edge of the region once: unpacking the state twice (60 ns), firing all rules (200 ns), and one hash and
+one prefetched cache miss for each of 7 edges (100 ns). That is half of the search. So the target of twice the time leaves about 300 ns for deciding *all* properties, and one pass of Tarjan's algorithm over a graph that does not fit the cache costs that much.
+Stored edges cost at least 4.5 bytes each, or 36 a state, before any index. Both targets therefore need a design that decides while the edges are still in the cache.
+
+## Options
+
+The estimates are for the outbox. Only the last was built in full.
+
+| Option | Time; bytes a state | Judgement |
+|---|---|---|
+| Compact stored edges and a parallel Tarjan | 2.3 times; 50 | Misses both targets, and a spilled graph thrashes |
+| Emerson-Lei on edges grouped by label | Over 5 times in TLA+; 35 | Without static cycle classes it needs hundreds of closures |
+| Drop a state once all its successors are decided, level by level | 1.7 times; 45 | One back edge keeps every ancestor undecided, and every retry is one |
+| Learn monotone fields from a sample, verify them on every edge, and store only the other edges | 2.2 times; 30 | One rare step back repeats the pass. Stages need the other edges too. |
+| For goals: from each state, search for a goal or a state with a greater hash | 1.9 times; 0 | No memory and no messages, but nothing like it exists for fair cycles |
+| Members expand only their own states, and wait for remote facts | 2 times; 5 | Deadlocks on every cycle that crosses members |
+| **Expand from the last level backwards, and decide each component when it is complete** | 1.8 times; 5 and the packed states | Chosen |
+
+## The design
+
+A thread takes blocks of states from the last level to the first. Most successors lie one level deeper and are decided. The others go on a stack, and are expanded in batches of 128, since TLA+ tables and cache misses need batches.
+Whenever that subgraph has doubled, Tarjan's algorithm decides each component that reaches no unexpanded state, and its states and edges are freed. The result per state is 15 bits: the goals that it reaches, and the queries
+of which it reaches a fair cycle. So one expansion serves all properties.
+
+I first planned a real depth-first search that expands ahead of itself. Its speculation has no bound, whereas decomposing at each doubling is linear and needs no prediction.
+
+I expected that threads would need to claim states, and had designed wait-die locking for that. Without any claim, 4 threads expanded 1 to 5% of the states twice, because the subgraphs stay small. That
+also answered the question of clusters. **Facts are a pure function of the state**, so any member can expand any state, and needs only a memo of the facts. Each member has the whole memo, and gets the others' facts between rounds.
+Cycles that cross members then need nothing special, which ended the quadratic case of a long counter on two workers.
+
+The first version found a node in the index of the graph, and then its facts: two cache misses and 14 bytes. Now a slot has a tag of 16 bits and the facts, in 5 bytes a state. Since the table depends on no shard, it also survives an epoch. After a fault, the survivors
+copy it to the newcomers, and decided states are skipped.
+
+Each member receives 16 bytes and makes two random accesses for each state of the whole search. That bounds the speedup at about 25 times, and the states at a seventh of one member's memory in bytes. Beyond that the stored graph is used as before.
+
+## Why the verdict is the same
+
+Call a state a *candidate* of a query if a path that satisfies the query's suffix leads from it to a fair cycle that satisfies the loop's conditions. A match has a candidate at the start of its suffix. The tests just before the suffix hold there, and if only tests precede
+it, that is a start state. So a query without such a candidate has no match. Every other query is decided by the stored graph, except a fairness witness without stages, which any fair cycle matches.
+
+The facts of decided states are exact, by induction over the time of their decision. Take a component *C* of the undecided states, all of whose other successors are decided.
+
+- A fair cycle through *C* lies within *C*, or has a decided state. That state is then a candidate, and the cycle leads to it by allowed steps. So it is enough to search *C* for fair cycles, and to propagate backwards within *C*. That also covers a component
+  that another thread has published in part, and a state that is decided early because it has every fact that it can have.
+- The search within *C* is the usual refinement: a component that misses a weak obligation has no fair cycle, and one that misses a strong obligation has none through the states in which that is due. Its shortcut uses only that an action with a step is enabled.
+- A lookup is exact because all reachable states are inserted first, and two that meet each other's tag mark the slot as ambiguous. Those have no shared facts: a task identifies them by their whole state, and expands them whenever it meets them. No hash is trusted.
+- The findings that refute a query are set before the facts that cause them, and travel with each batch of facts. So a table that survives a fault has the findings of all its decided states. An interrupted evaluation publishes nothing.
+
+The stored graph gives edges only to candidates and undecided states. The greatest fixpoint and the register of the suffix consist of candidates, so both are what they were, and so is the lasso. Members count their states before a pass, which must give the audited count,
+and a successor that the table lacks is an internal error.
+
+`crates/liveness/tests/reference` compares random Murphi models with the reference checker, and random graphs with a reference of their own. The graphs have step predicates, constraints given by predicates, up to 60 queries, and labels of two words. Each runs in random epochs of 1 to 4 members,
+which end in the middle of a round and keep some tables. The result, with its lasso, must equal that of tags of 5 bits, and that without pruning. 300 graphs had 12,460 components of several states, 73,245 postponed states, 9,364 ambiguous ones, 107 overflows, 114 resumed passes and 99 copied tables.
+Four planted bugs are each noticed within 300 seeds: deciding a component that reaches an unexpanded state, dropping a component instead of its due states, no propagation within a component, and facts in an ambiguous slot.

@@ -122,8 +122,10 @@ fn main() -> Result<()> {
         "seconds": seconds,
         "worker_core_seconds": measure_cpu_time()? - initial_cpu_time,
         "small_runs": latencies.len(),
+        "small_mean": latencies.iter().sum::<Duration>().as_secs_f64() / latencies.len() as f64,
         "small_p50": get_percentile(50),
         "small_p99": get_percentile(99),
+        "small_max": get_percentile(100),
     });
     println!("{report}");
     Ok(())

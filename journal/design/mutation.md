@@ -24,8 +24,8 @@ dropping a conjunct of it would weaken the property in the same way, and both ou
 |---|---|
 | From the type invariant | Many specifications have none, or only `msgs \subseteq Message` with infinite fields |
 | A product of the sampled values of each field | A message of Raft has 1e5 such combinations, and the action runs for each in every state |
-| The sampled elements as literals | A module cannot name `u1`, and a literal breaks a `SYMMETRY` |
-| **The orbits of the sampled elements** | Chosen. A model value becomes a variable over the constant set that has it. |
+| Orbits, with a variable over the constant set that has a model value | The first design. An independent test found four ways in which no constant that the module can see has it, and the mutant was dropped in silence. |
+| **The sampled elements as literals, closed under the `SYMMETRY`** | Chosen. `TLCModelValue` names a model value in any module. |
 
 The sample is 24 seeded walks of 64 steps, so a set that changes only later has no mutant. One that never changes in the sample is no guard.
 The id does not hold the elements, since any edit can change the sample.

@@ -20,6 +20,9 @@ For each successor TLC evaluates the constraints, inserts the state, tests the i
 successors are queued, on those and on the state itself. That is why an empty queue shows in `[](P => []Q)`. With this order, the counts of etcd's and another trace specification, of CCF's model and of `DieHardest` equal TLC's,
 the last one even at its violation (11,566).
 
+An independent test found three differences. TLC repeats the rest of an action for each true disjunct of a guard, which the interpreter now does here. It evaluates a `LET` definition at each use in an action, but once
+in a predicate; a use on which that matters is refused. And a path through merged views is no behaviour, so it is no counterexample, and leaves a doubt.
+
 `"exit"` is TLC's success, but leaves states unexplored, so it is a doubt.
 
 ## Liveness under a `VIEW`

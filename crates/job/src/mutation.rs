@@ -33,6 +33,9 @@ impl RunSpec {
         let mut spec = self.clone();
         // An edit can remove the last use of an input, and an edited translation differs from its algorithm.
         (spec.options.allow).extend([DoubtName::IneffectiveInput, DoubtName::StaleTranslation]);
+        // A sampled set names permuted values, but is closed under the symmetry.
+        let is_sampled = mutations.iter().any(|it| it.summary.is_some());
+        (spec.options.allow).extend(is_sampled.then_some(DoubtName::Symmetry));
         for (index, source) in list.apply_mutations(mutations) {
             match (
                 index,

@@ -11,7 +11,7 @@ TLCGetAndSet(key, Op(_, _), val, defaultVal) ==
   CHOOSE old \in {TLCGetOrDefault(key, defaultVal)} : TLCSet(key, Op(old, val))
 CounterExample == _Unsupported("CounterExample")
 ToTrace(CE) == _Unsupported("ToTrace")
-TLCModelValue(str) == _Unsupported("TLCModelValue")
+TLCModelValue(str) == _Unsupported("TLCModelValue of a computed string")
 TLCDefer(expression) == _Unsupported("TLCDefer")
 PickSuccessor(exp) == _Unsupported("PickSuccessor")
 TLCFP(val) == _Unsupported("TLCFP")

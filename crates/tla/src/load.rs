@@ -29,8 +29,8 @@ use crate::pluscal::{check_translations, update_translation};
 use crate::resolve::{Formulas, resolve_modules};
 use crate::rewrite::{find_alias, inline_aliases, is_recursive};
 use crate::search_values::{
-    assign_level_under_enabled, assign_level_variable, bind_configuration, check_constants,
-    check_postconditions, declare_level,
+    assign_level_under_enabled, assign_level_variable, bind_configuration, bind_model_values,
+    check_constants, check_postconditions, declare_level,
 };
 use crate::source::is_builtin_source;
 use crate::syntax::ast::Name;
@@ -360,6 +360,7 @@ fn fill_specification(
             .ok_or_else(|| "it is no input of this run".to_owned())
     };
     bind_data_files(specification, &formulas, find_file, stop)?;
+    bind_model_values(specification);
     specification.mode_span = bind_configuration(specification);
     simplify_definitions(specification, &mut formulas);
     check_constants(specification)?;

@@ -148,6 +148,7 @@ impl Specification {
     /// Returns a copy in which the register operators use the registers of the interpreter.
     pub(crate) fn bind_registers(&self) -> Self {
         let (mut result, is_register) = (self.clone(), self.create_register_test());
+        result.has_registers = true;
         for (definition, original) in result.definitions.iter_mut().zip(&self.definitions) {
             // The interpreter evaluates a constant only once.
             let is_constant = original.level == Level::Constant && original.parameters.is_empty();
@@ -242,6 +243,20 @@ pub(crate) fn bind_configuration(specification: &mut Specification) -> Option<Sp
     };
     specification.replace_nodes(&replace);
     mode_span.get()
+}
+
+/// Replaces `TLCModelValue` of a string literal by that model value.
+pub(crate) fn bind_model_values(specification: &mut Specification) {
+    let ids = specification.find_builtin_definitions("TLCModelValue");
+    specification.replace_nodes(&|node| match &node.kind {
+        ExprKind::Call(id, arguments)
+            if ids.contains(id)
+                && let ExprKind::Constant(Value::String(name)) = &arguments.last()?.kind =>
+        {
+            Some(ExprKind::Constant(Value::Model(name.clone())))
+        }
+        _ => None,
+    });
 }
 
 /// Refuses a postcondition that has an unsupported operator, before the search takes its time.

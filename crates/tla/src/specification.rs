@@ -61,6 +61,8 @@ pub struct Specification {
     pub witness: Option<Named<Expr>>,
     /// A use of `TLCGet("config").mode`, which has the value of a breadth-first search.
     pub mode_span: Option<Span>,
+    /// An evaluation has effects, so it must repeat what TLC repeats. See [`Self::bind_registers`].
+    pub has_registers: bool,
     pub check_deadlock: bool,
     /// The doubts that are known before a search.
     pub doubts: Vec<Doubt>,

@@ -342,7 +342,7 @@ Next == \E p \in Nodes : \/ \E q \in Nodes : Send(p, q)
 #[test]
 fn a_set_that_selects_a_step_has_a_symmetric_mutant_in_an_instance() {
     let module = "EXTENDS TLC CONSTANTS Servers, None VARIABLES sent, received
-INSTANCE Network WITH Nodes <- Servers, Nothing <- None
+INSTANCE Network WITH Nodes <- {<<it>> : it \\in Servers}, Nothing <- None
 Symmetry == Permutations(Servers)";
     let config = "INIT Init NEXT Next CONSTANTS Servers = {s1, s2, s3} None = None
 SYMMETRY Symmetry CHECK_DEADLOCK FALSE";

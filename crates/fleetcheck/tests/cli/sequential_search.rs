@@ -88,3 +88,50 @@ fn other_temporal_properties_and_simulations_are_refused() {
         "in a simulation",
     );
 }
+
+fn run_module(text: &str, config: &str, expected_exit_code: i32) -> String {
+    let module = format!("EXTENDS Naturals, TLC VARIABLES x, h Init == x = 0 /\\ h = 0\n{text}");
+    let sandbox = create_sandbox(
+        &module,
+        &format!("SPECIFICATION Spec CHECK_DEADLOCK FALSE {config}"),
+    );
+    let output = sandbox.run_command("check Main.tla", expected_exit_code);
+    output.stdout + &output.stderr
+}
+
+#[test]
+fn an_effect_is_repeated_as_in_tlc_or_refused() {
+    let create_module = |next: &str| {
+        format!(
+            r"ASSUME TLCSet(1, 0) Spec == Init /\ [][x < 2 /\ h' = h /\ {next}]_<<x, h>> Post == TLCGet(1) = 3"
+        )
+    };
+    let repeated = create_module(r"(x >= 0 \/ x >= 1) /\ TLCSet(1, TLCGet(1) + 1) /\ x' = x + 1");
+    run_module(&repeated, "POSTCONDITION Post", 0);
+    let stale = create_module(r"LET old == TLCGet(1) IN TLCSet(1, old + 1) /\ x' = old");
+    assert_contains(&run_module(&stale, "", 2), "a second use");
+}
+
+#[test]
+fn a_view_neither_hides_nor_invents_a_violation_of_a_stable_property() {
+    let module = r"Spec == Init /\ [][x' = 1 - x /\ TLCSet(1, 2) /\ h' = IF h < 4 THEN h + 1 ELSE h]_<<x, h>>
+View == x
+Early == [](h = 1 => [](h # 2))
+Late == [](h = 1 => [](h # 4))
+Valid == [](h >= 1 => [](h # 0))";
+    run_module(module, "VIEW View PROPERTY Early", 1);
+    for property in ["Late", "Valid"] {
+        let output = run_module(module, &format!("VIEW View PROPERTY {property}"), 3);
+        assert_contains(&output, "--allow view");
+    }
+}
+
+#[test]
+fn a_postcondition_has_the_counts_of_the_search_with_the_view() {
+    let module = r#"Next == (x = 0 /\ x' = 1 /\ h' = h) \/ (h' = 1 - h /\ x' = x)
+Spec == Init /\ [][Next]_<<x, h>> /\ WF_x(Next)
+Finishes == <>(x = 1)
+View == x
+Post == TLCGet("stats").diameter = 2 /\ TLCGet("distinct") = 2"#;
+    run_module(module, "VIEW View PROPERTY Finishes POSTCONDITION Post", 0);
+}

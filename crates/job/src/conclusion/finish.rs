@@ -178,7 +178,9 @@ impl Job {
         if !source.has_postcondition() || summary.reached_depth_bound {
             return Ok(None);
         }
-        let level_counts = (summary.level_counts.as_ref()).ok_or_else(|| {
+        let facts = self.spec.adjustments.orbit_facts.as_ref();
+        let level_counts = facts.map_or(&summary.level_counts, |it| &it.level_counts);
+        let level_counts = level_counts.as_ref().ok_or_else(|| {
             JobError::Internal("the search for a postcondition has no levels".to_owned())
         })?;
         let state_count = (self.spec.adjustments.orbit_count).unwrap_or(summary.states.count);

@@ -30,16 +30,24 @@ struct Step {
     target: State,
 }
 
-/// The index of a target, the step to it, and the values of the premise and the conclusion there.
-type LabeledEdge = (usize, Option<ActionLabel>, [bool; 2]);
+/// A step that no constraint excludes.
+#[derive(Clone)]
+struct Edge {
+    /// An index into the states.
+    target: usize,
+    /// An initial state and stuttering have none.
+    label: Option<ActionLabel>,
+    /// The successor, if another state of its view or its orbit represents it.
+    merged_state: Option<State>,
+}
 
 /// `[](P => []Q)`. The premise holds where none of the `escapes` has its expected value.
 struct StableProperty<'a> {
     name: &'a str,
     escapes: Vec<(&'a Expr, bool)>,
     conclusion: &'a Expr,
-    /// By source, from the initial states on.
-    edges: Vec<Vec<LabeledEdge>>,
+    /// By source, from the initial states on, each with the values of the premise and the conclusion.
+    edges: Vec<Vec<(Edge, [bool; 2])>>,
 }
 
 struct Search<'a> {
@@ -89,28 +97,21 @@ impl<'a> StableProperty<'a> {
     }
 
     /// Returns the shortest path on which the conclusion fails once the premise has held.
-    fn find_violation(&self) -> Option<Vec<(usize, Option<ActionLabel>)>> {
+    fn find_violation(&self) -> Option<Vec<&Edge>> {
         // A node is the index of a list of edges, and whether the premise has held.
-        let mut tree = IndexMap::from([((0, false), (0, None))]);
+        let mut tree = IndexMap::from([((0, false), None::<(usize, &Edge)>)]);
         for index in 0.. {
             let (source, has_held) = *tree.get_index(index)?.0;
-            for (target, label, [premise, conclusion]) in
-                self.edges.get(source).into_iter().flatten()
-            {
+            for (edge, [premise, conclusion]) in self.edges.get(source).into_iter().flatten() {
                 let has_held = has_held || *premise;
                 if has_held && !conclusion {
-                    let indexes = std::iter::successors(Some(index), |&it| Some(tree[it].0));
-                    let nodes = indexes
-                        .take_while(|&it| it > 0)
-                        .filter_map(|it| tree.get_index(it));
-                    let mut path =
-                        Vec::from_iter(nodes.map(|(node, edge)| (node.0 - 1, edge.1.clone())));
-                    path.reverse();
-                    path.push((*target, label.clone()));
-                    return Some(path);
+                    let path = std::iter::successors(Some((index, edge)), |it| tree[it.0]);
+                    return Some(Vec::from_iter(path).iter().rev().map(|it| it.1).collect());
                 }
-                tree.entry((target + 1, has_held))
-                    .or_insert((index, label.clone()));
+                if edge.merged_state.is_none() {
+                    tree.entry((edge.target + 1, has_held))
+                        .or_insert(Some((index, edge)));
+                }
             }
         }
         None
@@ -258,11 +259,25 @@ impl<'a> Search<'a> {
                 let steps = path
                     .into_iter()
                     .enumerate()
-                    .filter(|(index, it)| *index == 0 || it.1.is_some());
+                    .filter(|(index, it)| *index == 0 || it.label.is_some());
                 return Ok(steps
-                    .map(|(_, (state, label))| (label, self.states[state].0.target.clone()))
+                    .map(|(_, it)| (it.label.clone(), self.get_successor(it).clone()))
                     .collect());
             }
+        }
+        let mut edges = properties.iter().flat_map(|it| it.edges.iter().flatten());
+        if let Some(view) = specification
+            .view
+            .as_ref()
+            .filter(|_| edges.any(|it| it.0.merged_state.is_some()))
+        {
+            let message =
+                "the VIEW has merged states, whose behaviours may violate a temporal property";
+            self.outcome.doubts.push(specification.create_doubt(
+                DoubtName::View,
+                view.span,
+                message,
+            ));
         }
         if !self.outcome.reached_max_depth {
             self.outcome.violation =
@@ -303,13 +318,10 @@ impl<'a> Search<'a> {
         let interpreter = self.interpreter;
         let mut edges = Vec::new();
         interpreter.visit_initial_states(&mut |target| {
-            edges.extend(
-                self.add_step(Step {
-                    source: None,
-                    target,
-                })?
-                .map(|it| (it, None)),
-            );
+            edges.extend(self.add_step(Step {
+                source: None,
+                target,
+            })?);
             self.last_step = None;
             Ok(())
         })?;
@@ -350,10 +362,7 @@ impl<'a> Search<'a> {
                 let rule_index = self.get_rule_index(label);
                 self.outcome.rule_counts[rule_index] += 1;
                 let source = Some((index, label.clone()));
-                edges.extend(
-                    self.add_step(Step { source, target })?
-                        .map(|it| (it, Some(label.clone()))),
-                );
+                edges.extend(self.add_step(Step { source, target })?);
                 self.last_step = Some(step.clone());
                 Ok(())
             })?;
@@ -364,35 +373,35 @@ impl<'a> Search<'a> {
                     ..Violation::default()
                 });
             }
-            edges.push((index, None));
+            edges.push(Edge {
+                target: index,
+                label: None,
+                merged_state: None,
+            });
         }
     }
 
     /// TLC evaluates the predicates of a temporal property on the successors of a state, and on the state itself,
     /// once all of those are in the queue.
-    fn label_edges(
-        &self,
-        properties: &mut [StableProperty],
-        edges: Vec<(usize, Option<ActionLabel>)>,
-    ) -> Result<()> {
+    fn label_edges(&self, properties: &mut [StableProperty], edges: Vec<Edge>) -> Result<()> {
         for property in properties {
-            let label_edge = |(target, label): &(usize, Option<ActionLabel>)| {
-                let state = Some(&self.states[*target].0.target[..]);
+            let label_edge = |edge: &Edge| {
+                let state = Some(&self.get_successor(edge)[..]);
                 let test = |predicate| self.interpreter.evaluate_predicate(predicate, state, None);
                 let mut premise = true;
                 for (predicate, expected) in &property.escapes {
                     premise = premise && test(predicate)? != *expected;
                 }
-                Ok((
-                    *target,
-                    label.clone(),
-                    [premise, test(property.conclusion)?],
-                ))
+                Ok((edge.clone(), [premise, test(property.conclusion)?]))
             };
             let labeled = edges.iter().map(label_edge).collect::<Result<_>>()?;
             property.edges.push(labeled);
         }
         Ok(())
+    }
+
+    fn get_successor<'b>(&'b self, edge: &'b Edge) -> &'b State {
+        (edge.merged_state.as_ref()).unwrap_or(&self.states[edge.target].0.target)
     }
 
     fn compute_key(&self, state: &State) -> Result<Value> {
@@ -405,8 +414,8 @@ impl<'a> Search<'a> {
         Ok(images.fold(view.clone(), Value::min))
     }
 
-    /// Evaluates the formulas on `step` in TLC's order. Returns the index of its target, unless a constraint excludes it.
-    fn add_step(&mut self, step: Step) -> Result<Option<usize>> {
+    /// Evaluates the formulas on `step` in TLC's order. Returns `None` if a constraint excludes it.
+    fn add_step(&mut self, step: Step) -> Result<Option<Edge>> {
         let (specification, interpreter) = (self.specification, self.interpreter);
         interpreter.lock_registers().generated_count += 1;
         let source = step.source.as_ref().map(|it| &self.states[it.0]);
@@ -474,6 +483,10 @@ impl<'a> Search<'a> {
             })?;
         }
         interpreter.lock_registers().queued_count += usize::from(is_new && index.is_some());
-        Ok(index)
+        Ok(index.map(|target| Edge {
+            target,
+            merged_state: (self.states[target].0.target != step.target).then_some(step.target),
+            label: step.source.map(|it| it.1),
+        }))
     }
 }

@@ -11,18 +11,17 @@ use rand::prelude::*;
 
 use crate::interpreter::RecordedSets;
 use crate::limits::grow_stack;
-use crate::{Definition, Interpreter, Level, Span, Specification, State, Symbol, Value};
+use crate::{Interpreter, Span, Specification, State, Value};
 
 const WALK_COUNT: usize = 24;
 const WALK_LENGTH: usize = 64;
 /// The most elements that a mutant adds to a set. It evaluates the action for each, in every state.
 const MAX_ADDED_COUNT: usize = 256;
+const INSTANCE_NAME: &str = "MutantTLCExt";
 
 pub(super) struct SetWidener<'a> {
     specification: &'a Specification,
     samples: RecordedSets,
-    /// The constants that are model values or sets of them. Only these can name a model value in a module.
-    constants: Vec<(&'a str, Value)>,
 }
 
 /// Returns the successor of a random action. An action with many instances is no likelier than one with few.
@@ -79,24 +78,8 @@ impl<'a> SetWidener<'a> {
             });
             walk.take(WALK_LENGTH).for_each(drop);
         }
-        let is_declared = |(id, definition): &(usize, &Definition)| {
-            let is_substitution = !specification
-                .get_source_text(definition.span)
-                .contains("==");
-            definition.parameters.is_empty()
-                && definition.level == Level::Constant
-                && (is_substitution || specification.constants.contains(id))
-        };
-        let definitions = specification.definitions.iter().enumerate();
-        let constants = definitions.filter(is_declared).filter_map(|(_, it)| {
-            Some((
-                &*it.name,
-                interpreter.evaluate(&it.body, &[], None, None).ok()?,
-            ))
-        });
         Self {
             specification,
-            constants: constants.collect(),
             samples: interpreter.take_recorded_sets(),
         }
     }
@@ -104,131 +87,74 @@ impl<'a> SetWidener<'a> {
     /// Returns an expression for the elements to add to the set at `span`, or `None` if that set never changes.
     pub fn format_added_set(&self, span: Span) -> Option<String> {
         let sets = self.samples.get(&span).filter(|it| it.len() > 1)?;
-        let text = &self.specification.sources[span.file as usize].text;
-        let words: IndexSet<_> = text
-            .split(|it: char| !it.is_alphanumeric() && it != '_')
-            .collect();
-        let constants = (self.constants.iter()).sorted_by_key(|(name, value)| {
-            // A set names all of its elements alike, which keeps a symmetry.
-            (!words.contains(name), !matches!(value, Value::Set(_)))
-        });
-        let constants = constants.collect_vec();
         let elements = sets.iter().flat_map(|it| it.iter()).unique();
-        let orbits = elements
-            .filter_map(|it| Orbit::new(it, &constants))
-            .unique();
         // The kinds of element take turns, so that a frequent message does not displace a rare one.
         let mut counts = HashMap::<String, usize>::new();
-        let ranked = orbits.map(|orbit| {
-            let kind = orbit.text.replace(|it: char| it.is_ascii_digit(), "");
+        let ranked = elements.map(|element| {
+            let kind = element
+                .to_string()
+                .replace(|it: char| it.is_ascii_digit(), "");
             (
                 *counts.entry(kind).and_modify(|it| *it += 1).or_default(),
-                orbit,
+                element,
             )
         });
-        let mut added_count = 0;
-        let selected = ranked
-            .sorted_by_key(|it| it.0)
-            .map(|it| it.1)
-            .take_while(|orbit| {
-                let has_space = added_count < MAX_ADDED_COUNT;
-                added_count = orbit.size.saturating_add(added_count);
-                has_space
-            });
-        Some(selected.map(|it| it.text).join(r" \cup ")).filter(|it| !it.is_empty())
-    }
-}
-
-/// A value with all of its images under a renaming of model values within their constant sets.
-#[derive(Clone, PartialEq, Eq, Hash)]
-struct Orbit {
-    text: String,
-    size: usize,
-}
-
-struct ValueWriter<'a> {
-    constants: &'a [&'a (&'a str, Value)],
-    /// The model values that are written as bound variables, each with the name and the size of its set.
-    variables: Vec<(Symbol, &'a str, usize)>,
-}
-
-fn format_variable(index: usize) -> String {
-    format!("mutant_value_{index}")
-}
-
-impl Orbit {
-    /// Returns `None` if `value` has a model value that no constant has.
-    fn new(value: &Value, constants: &[&(&str, Value)]) -> Option<Self> {
-        let mut writer = ValueWriter {
-            constants,
-            variables: Vec::new(),
-        };
-        let (mut text, mut size) = (format!("{{{}}}", writer.format_value(value)?), 1usize);
-        for (index, (_, set_name, set_size)) in writer.variables.iter().enumerate().rev() {
-            let earlier = writer.variables[..index]
-                .iter()
-                .positions(|it| it.1 == *set_name);
-            let earlier = earlier.map(format_variable).collect_vec();
-            size = size.saturating_mul(set_size - earlier.len());
-            text = format!(
-                r"(UNION {{{text} : {} \in {set_name} \ {{{}}}}})",
-                format_variable(index),
-                earlier.join(", ")
-            );
-        }
-        Some(Self { text, size })
-    }
-}
-
-impl ValueWriter<'_> {
-    fn format_values(&mut self, values: &[Value]) -> Option<Vec<String>> {
-        values.iter().map(|it| self.format_value(it)).collect()
-    }
-
-    /// Uses no operator of a standard module but the sign of an integer.
-    fn format_value(&mut self, value: &Value) -> Option<String> {
-        grow_stack(|| match value {
-            Value::Model(symbol) => self.format_model_value(value, symbol),
-            Value::Bool(_) | Value::Int(0..) | Value::String(_) => Some(value.to_string()),
-            Value::Int(number) => Some(format!("(0 - {})", number.unsigned_abs())),
-            Value::Set(items) => Some(format!("{{{}}}", self.format_values(items)?.join(", "))),
-            Value::Tuple(items) => Some(format!("<<{}>>", self.format_values(items)?.join(", "))),
-            Value::Function(function) => {
-                let items = self.format_values(&function.values)?;
-                if let Some(names) = function.get_field_names() {
-                    let fields = names.iter().zip(items);
-                    let mut fields = fields.map(|(name, item)| format!("{name} |-> {item}"));
-                    return Some(format!("[{}]", fields.join(", ")));
-                }
-                let keys = self.format_values(&function.keys)?;
-                // The name of a nested function's key must differ from this one.
-                let name = format!("mutant_key_{}", keys.concat().len() + items.concat().len());
-                let mut arms =
-                    (keys.iter().zip(items)).map(|(key, item)| format!("{name} = {key} -> {item}"));
-                Some(format!(
-                    r"[{name} \in {{{}}} |-> CASE {}]",
-                    keys.join(", "),
-                    arms.join(" [] ")
-                ))
+        let mut added = IndexSet::new();
+        for (_, element) in ranked.sorted_by_key(|it| it.0) {
+            if added.len() < MAX_ADDED_COUNT {
+                self.add_orbit(element.clone(), &mut added);
             }
-        })
+        }
+        Some(format!(
+            "(LET {INSTANCE_NAME} == INSTANCE TLCExt IN {{{}}})",
+            added.iter().map(format_value).join(", ")
+        ))
     }
 
-    fn format_model_value(&mut self, value: &Value, symbol: &Symbol) -> Option<String> {
-        if let Some(index) = self.variables.iter().position(|it| it.0 == *symbol) {
-            return Some(format_variable(index));
+    /// Adds `element` with its images under the `SYMMETRY`, so that the mutant keeps that.
+    fn add_orbit(&self, element: Value, set: &mut IndexSet<Value>) {
+        let mut index = set.len();
+        set.insert(element);
+        while let Some(element) = set.get_index(index).cloned() {
+            for generator in &self.specification.symmetry {
+                set.insert(element.rename_model_values(&|name| {
+                    match generator.apply_function(&Value::Model(name.clone())) {
+                        Some(Value::Model(image)) => image.clone(),
+                        _ => name,
+                    }
+                }));
+            }
+            index += 1;
         }
-        let is_model_value = |it: &Value| matches!(it, Value::Model(_));
-        self.constants
-            .iter()
-            .find_map(|(name, constant)| match constant {
-                Value::Set(elements)
-                    if elements.contains(value) && elements.iter().all(is_model_value) =>
-                {
-                    self.variables.push((symbol.clone(), name, elements.len()));
-                    Some(format_variable(self.variables.len() - 1))
-                }
-                _ => (constant == value).then(|| name.to_string()),
-            })
     }
+}
+
+/// Uses no name of the module, and no operator of a standard module but the sign of an integer.
+fn format_value(value: &Value) -> String {
+    let format_values = |values: &[Value]| values.iter().map(format_value).collect_vec();
+    grow_stack(|| match value {
+        Value::Model(name) => format!("{INSTANCE_NAME}!TLCModelValue({:?})", name.as_str()),
+        Value::Bool(_) | Value::Int(0..) | Value::String(_) => value.to_string(),
+        Value::Int(number) => format!("(0 - {})", number.unsigned_abs()),
+        Value::Set(items) => format!("{{{}}}", format_values(items).join(", ")),
+        Value::Tuple(items) => format!("<<{}>>", format_values(items).join(", ")),
+        Value::Function(function) => {
+            let items = format_values(&function.values);
+            if let Some(names) = function.get_field_names() {
+                let mut fields =
+                    (names.iter().zip(items)).map(|(name, item)| format!("{name} |-> {item}"));
+                return format!("[{}]", fields.join(", "));
+            }
+            let keys = format_values(&function.keys);
+            // The name of a nested function's key must differ from this one.
+            let name = format!("mutant_key_{}", keys.concat().len() + items.concat().len());
+            let mut arms =
+                (keys.iter().zip(items)).map(|(key, item)| format!("{name} = {key} -> {item}"));
+            format!(
+                r"[{name} \in {{{}}} |-> CASE {}]",
+                keys.join(", "),
+                arms.join(" [] ")
+            )
+        }
+    })
 }

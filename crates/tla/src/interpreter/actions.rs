@@ -51,7 +51,7 @@ pub fn solve_formula(
         }
         ExprKind::Binder(Binder::Exists, bounds, body) => {
             let sets = evaluate_bounds(bounds, environment)?;
-            let proceed = &mut skip_repeats(context, proceed);
+            let proceed = &mut skip_repeats(environment, proceed);
             visit_quantifier_bindings(bounds, &sets, environment, &mut |it| {
                 solve_formula(body, it, proceed)
             })
@@ -96,15 +96,17 @@ pub fn has_solution(formula: &Expr, environment: Environment) -> Result<bool> {
     solve_formula(formula, environment, &mut |_| Ok(true))
 }
 
-/// Proceeds only once for all branches that assign nothing beyond `initial`.
-fn skip_repeats(
-    initial: &EvaluationContext,
-    proceed: Continuation,
-) -> impl FnMut(&EvaluationContext) -> Result<bool> {
-    let initial_id = initial.get_assignment_id();
+/// Proceeds only once for all branches that assign nothing beyond `environment`.
+fn skip_repeats<'a>(
+    environment: Environment,
+    proceed: Continuation<'a>,
+) -> impl FnMut(&EvaluationContext) -> Result<bool> + use<'a> {
+    let has_effects = environment.evaluator.specification.has_registers;
+    let initial_id = environment.context.get_assignment_id();
     let mut has_proceeded = false;
     move |context| {
-        let is_repeat = context.get_assignment_id() == initial_id
+        let is_repeat = !has_effects
+            && context.get_assignment_id() == initial_id
             && std::mem::replace(&mut has_proceeded, true);
         Ok(!is_repeat && proceed(context)?)
     }
@@ -121,7 +123,7 @@ fn solve_builtin(
     match (builtin, operands) {
         (Builtin::And, _) => solve_conjuncts(operands, environment, proceed),
         (Builtin::Or, _) => {
-            let proceed = &mut skip_repeats(context, proceed);
+            let proceed = &mut skip_repeats(environment, proceed);
             test_any(operands, |operand| {
                 solve_formula(operand, environment, proceed)
             })

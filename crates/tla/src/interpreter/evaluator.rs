@@ -327,10 +327,33 @@ impl<'a> Environment<'a> {
         let read_count = &self.evaluator.partial_read_count;
         let assignment_id = self.context.get_assignment_id();
         let initial_read_count = read_count.get();
+        let interpreter = self.evaluator.interpreter;
+        let has_registers = self.evaluator.specification.has_registers;
+        let count_accesses = || match has_registers {
+            true => interpreter.lock_registers().access_counts,
+            false => [0; 2],
+        };
+        let initial_counts = count_accesses();
         let value = evaluate(operator.body, self.with_scope(operator.scope))?;
+        let has_access = count_accesses() != initial_counts;
+        // TLC evaluates such a local once in a predicate, but at each use in an action.
+        let has_written = count_accesses()[1] != initial_counts[1];
+        if has_access
+            && cache
+                .borrow()
+                .as_ref()
+                .is_some_and(|it| has_written || it.value != value)
+        {
+            let feature = "a second use of a LET definition or an argument that sets a register, or whose register has changed,";
+            return Err(Diagnostic::unsupported(operator.body.span, feature));
+        }
         cache.replace(Some(CachedValue {
             value: value.clone(),
-            context_id: self.context.id,
+            context_id: if has_access {
+                self.evaluator.create_id()
+            } else {
+                self.context.id
+            },
             assignment_id: (read_count.get() != initial_read_count).then_some(assignment_id),
         }));
         Ok(value)

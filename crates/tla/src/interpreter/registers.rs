@@ -11,6 +11,8 @@ use crate::{Diagnostic, Expr, Result, Value};
 pub struct Registers {
     values: BTreeMap<Value, Value>,
     start_time: Instant,
+    /// The calls of `TLCGet`, and of `TLCSet`.
+    pub access_counts: [u64; 2],
     pub is_exit_requested: bool,
     pub distinct_count: usize,
     pub generated_count: usize,
@@ -23,6 +25,7 @@ impl Default for Registers {
         Self {
             values: BTreeMap::new(),
             start_time: Instant::now(),
+            access_counts: [0; 2],
             is_exit_requested: false,
             distinct_count: 0,
             generated_count: 0,
@@ -61,7 +64,8 @@ pub fn read_register(
     let key = evaluate(key, environment)?;
     let symbols = &environment.evaluator.specification.symbols;
     let create_key = |name: &str| Value::String(symbols.get_symbol(name));
-    let registers = environment.evaluator.interpreter.lock_registers();
+    let mut registers = environment.evaluator.interpreter.lock_registers();
+    registers.access_counts[0] += 1;
     let statistics = (registers.list_statistics()).map(|(name, it)| (create_key(name), it));
     let statistic = statistics.iter().find(|it| it.0 == key).map(|it| &it.1);
     match statistic.or(registers.values.get(&key)).cloned() {
@@ -79,6 +83,7 @@ pub fn read_register(
 pub fn write_register(key: &Expr, value: &Expr, environment: Environment) -> Result<Value> {
     let (key, value) = (evaluate(key, environment)?, evaluate(value, environment)?);
     let mut registers = environment.evaluator.interpreter.lock_registers();
+    registers.access_counts[1] += 1;
     match &key {
         Value::String(name) if name.as_str() == "exit" => {
             registers.is_exit_requested |= value.expect_bool()?

@@ -136,6 +136,12 @@ impl Engine {
         self.take_chunk(self.driver.lock().round)
     }
 
+    /// Returns the memory of the shards, blocks and dictionaries.
+    #[cfg(feature = "planted-faults")]
+    pub fn get_charged_bytes(&self) -> u64 {
+        self.memory.get_charged_bytes()
+    }
+
     /// Returns the name of the current round in timelines.
     #[cfg(feature = "planted-faults")]
     pub fn get_step_name(&self) -> &'static str {

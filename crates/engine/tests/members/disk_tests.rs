@@ -296,11 +296,13 @@ fn a_wiped_directory_in_any_phase_is_recomputed() {
     ] {
         let mut problem = create_counters(property, create_plain_problem().tuning);
         problem.hooks = create_spilling_problem().hooks;
+        // A slow level would have several rounds.
+        problem.tuning.ignore_speeds = true;
         let mut cluster = Cluster::new(&problem, 2);
         cluster.run_until(|cluster| cluster.get_phase() == phase);
         damage_files(&cluster, "", DAMAGES[0]);
         cluster.expect_result(&search_alone(&problem));
-        assert!(cluster.count_rounds("rebuilding") >= cluster.count_levels());
+        assert_eq!(cluster.count_rounds("rebuilding"), cluster.count_levels());
     }
 }
 

@@ -160,7 +160,6 @@ fn a_replacement_gets_the_lost_share_before_or_after_the_rebuild_begins() {
         {
             let mut problem = create_counters("", create_tuning());
             problem.hooks.spill_threshold = spill_threshold;
-            problem.hooks.enabled.push(Hook::FewShards);
             problem.tuning.ignore_speeds = true;
             let mut cluster = Cluster::new(&problem, member_count);
             cluster.run_levels(10);
@@ -173,7 +172,7 @@ fn a_replacement_gets_the_lost_share_before_or_after_the_rebuild_begins() {
             let mean = summary.states.count / member_count as u128;
             let state_count = summary.member_states[member_count - 1];
             assert!(
-                (mean / 2..mean * 3 / 2).contains(&state_count),
+                (mean * 3 / 4..mean * 5 / 4).contains(&state_count),
                 "{state_count} states with {member_count} members, spill_threshold {spill_threshold:?} and {rebuilding_round_count} rounds"
             );
         }

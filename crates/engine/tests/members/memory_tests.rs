@@ -105,8 +105,8 @@ fn damaged_summaries_are_recomputed() {
     }
 }
 
-#[test]
-fn a_joining_member_receives_compressed_states() {
+/// Returns a cluster whose third member has just joined.
+fn join_wide_counters(spill_threshold: Option<u64>) -> Cluster {
     let mut problem = create_problem(WIDE_COUNTERS, Tuning::default());
     problem.tuning = Tuning {
         space: Some(Space::Flat),
@@ -115,11 +115,32 @@ fn a_joining_member_receives_compressed_states() {
         ignore_speeds: true,
         ..Tuning::default()
     };
-    problem.hooks.spill_threshold = Some(256 << 10);
+    problem.hooks.spill_threshold = spill_threshold;
     let mut cluster = Cluster::new(&problem, 2);
     cluster.run_levels(26);
     cluster.add_member(|_| {});
     cluster.is_copying = true;
+    cluster
+}
+
+#[test]
+fn a_joining_member_compresses_the_states_in_its_memory() {
+    let mut cluster = join_wide_counters(None);
+    cluster.run_until(|cluster| cluster.get_phase() == "auditing");
+    let engine = &cluster.members[2].engine;
+    let state_count = engine.get_progress().owned_state_count as u64;
+    let bytes = engine.get_charged_bytes();
+    // A visited set takes at least 1 byte for a state, and 48 without compression.
+    assert!(
+        (state_count..16 * state_count).contains(&bytes),
+        "{bytes} bytes for {state_count} states"
+    );
+    cluster.expect_result(&search_alone(&cluster.problem));
+}
+
+#[test]
+fn a_joining_member_receives_compressed_states() {
+    let mut cluster = join_wide_counters(Some(256 << 10));
     cluster.run_until(|cluster| cluster.members[2].engine.get_progress().owned_state_count > 0);
     // These include the copies that it holds.
     let paths = cluster.list_files(2, "levels");
@@ -133,5 +154,5 @@ fn a_joining_member_receives_compressed_states() {
         (1..8 * state_count).contains(&file_bytes),
         "{file_bytes} bytes for {state_count} states"
     );
-    cluster.expect_result(&search_alone(&problem));
+    cluster.expect_result(&search_alone(&cluster.problem));
 }

@@ -230,6 +230,14 @@ fn a_node_refuses_two_logs_of_an_earlier_release() {
 /// A named pipe delays the first leader's read of its old log until that node leads again.
 #[test]
 fn the_migration_of_a_deposed_leader_does_not_undo_a_deletion() {
+    assert!(
+        (0..10).any(|_| check_deletion_during_migration()),
+        "node 0 never won the first election"
+    );
+}
+
+/// Returns false, having checked nothing, if a member other than node 0 wins the first election.
+fn check_deletion_during_migration() -> bool {
     let (sandbox, _) = prepare_fixture(VERSION_2_FIXTURE);
     let mut cluster = TestCluster::start_members(&sandbox, &[0]);
     wait_for_log_line(&sandbox, 0, "started");
@@ -258,9 +266,7 @@ fn the_migration_of_a_deposed_leader_does_not_undo_a_deletion() {
     };
     wait_until(|| is_copying() || has_migrated(2) || has_migrated(3));
     if !is_copying() {
-        // Another member has won the first election, so this cluster cannot reach the case.
-        drop(cluster);
-        return the_migration_of_a_deposed_leader_does_not_undo_a_deletion();
+        return false;
     }
     cluster.signal_node(0, Signal::STOP);
     cluster.run_command("delete 1 --timeout 90s", 0);
@@ -279,4 +285,5 @@ fn the_migration_of_a_deposed_leader_does_not_undo_a_deletion() {
     fs::write(&path, content).unwrap();
     wait_until(|| !is_copying());
     assert_eq!(list_ids(), expected_ids);
+    true
 }

@@ -80,6 +80,22 @@ fn a_search_on_sets_shows_its_progress_and_what_holds_when_it_is_stopped() {
     }
 }
 
+#[test]
+fn a_stopped_search_with_one_plan_reports_what_holds() {
+    let sandbox = Sandbox::new(OUTBOX);
+    sandbox.write_file("plan.json", include_str!("../fixtures/outbox-plan.json"));
+    sandbox.set_breakpoint("sets/exploring", 5);
+    let mut command = sandbox.create_command("check model.m --symmetry off --threads 1");
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    sandbox.wait_for_hits(1, || child.try_wait().unwrap().is_some());
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    assert_contains(
+        &Output::from(child.wait_with_output().unwrap()).stdout,
+        "twice\": no violation in the states found so far",
+    );
+}
+
 /// No overflow search reaches the one state that sets `phase`, which then needs a wider layout.
 #[test]
 fn learned_sets_widen_their_layout_for_a_late_value() {

@@ -192,8 +192,13 @@ fn a_lost_ledger_update_closes_the_session() {
         (11_200, Fault::Heal(incoming)),
     ];
     let faults = faults.map(|(time, fault)| (Duration::from_millis(time), fault));
-    let evictions = run_with_timed_faults(6, faults).list_evictions();
-    assert_eq!(evictions, [(0, EvictionCause::ConnectionClosed)]);
+    let world = run_with_timed_faults(6, faults);
+    assert_eq!(
+        world.list_evictions(),
+        [(0, EvictionCause::ConnectionClosed)]
+    );
+    // Before the member learns of the reset, only the gap in its ledger can close the session.
+    assert!(find_second_epoch_time(&world) < Duration::from_millis(11_200));
 }
 
 #[test]
@@ -230,8 +235,15 @@ fn a_very_slow_worker_is_evicted() {
             )],
         );
         // The onset of the latency looks like silence.
-        let index = usize::from(!extra_latency.is_zero());
-        assert_eq!(world.list_evictions()[index], (4, EvictionCause::Straggler));
+        let first_cause = match extra_latency.is_zero() {
+            true => EvictionCause::Straggler,
+            false => EvictionCause::HeartbeatTimeout,
+        };
+        let evictions = world.list_evictions();
+        assert_eq!(evictions[0], (4, first_cause));
+        assert!(evictions.len() > 1, "it was not evicted after its backoff");
+        let expected = vec![(4, EvictionCause::Straggler); evictions.len() - 1];
+        assert_eq!(evictions[1..], expected);
     }
 }
 

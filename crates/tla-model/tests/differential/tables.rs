@@ -130,8 +130,12 @@ fn compare_origins(
     };
     expander.expand_without_repeats(&states.concat(), &mut expansion, &mut []);
     // An overflow restarts the search, unless the successor is dropped before it is encoded.
-    if (expansion.failures.iter()).any(|failure| failure.1 == OVERFLOW_FAILURE) {
-        return true;
+    let overflows = (expansion.failures.iter()).filter(|failure| failure.1 == OVERFLOW_FAILURE);
+    let sources = overflows.map(|it| it.0.source as usize).collect_vec();
+    if !sources.is_empty() {
+        let others = (0..states.len()).filter(|index| !sources.contains(index));
+        let others = others.map(|index| states[index].clone()).collect_vec();
+        return compare_origins(model, expander, &others, random);
     }
     expansion.index_successors(states.len());
     let (expected, full_count) = (describe(&expansion), expansion.get_transitions().len());

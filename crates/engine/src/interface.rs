@@ -182,6 +182,9 @@ pub enum EngineError {
     /// The run is incomplete; the message names the resource.
     #[error("{0}")]
     Exhausted(String),
+    /// This member keeps losing files. The others can finish the run.
+    #[error("{0}")]
+    UnreliableDisk(String),
     /// The run is incomplete whatever its resources are, as when a count exceeds 128 bits.
     #[error("{0}")]
     LimitReached(String),

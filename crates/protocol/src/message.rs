@@ -193,6 +193,8 @@ pub enum Outcome {
     Incomplete(String),
     InvalidModel(String),
     Internal(String),
+    /// The member keeps losing files. The leader evicts it, or treats this as [`Self::Exhausted`].
+    UnreliableDisk(String),
 }
 
 impl From<EngineError> for Outcome {
@@ -200,6 +202,7 @@ impl From<EngineError> for Outcome {
         match error {
             EngineError::LimitReached(message) => Self::Incomplete(message),
             EngineError::Exhausted(message) => Self::Exhausted(message),
+            EngineError::UnreliableDisk(message) => Self::UnreliableDisk(message),
             EngineError::Internal(message) => Self::Internal(message),
             EngineError::Aborted | EngineError::Compile(_) => Self::Internal(error.to_string()),
         }

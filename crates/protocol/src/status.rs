@@ -209,6 +209,7 @@ pub enum EvictionCause {
     Shutdown,
     /// See [`EventKind::WidthLimited`].
     WidthLimit,
+    UnreliableDisk,
 }
 
 impl EvictionCause {
@@ -321,6 +322,7 @@ impl std::fmt::Display for EvictionCause {
             Self::HeartbeatTimeout => "heartbeat timeout",
             Self::LinkFailure => "link to another worker failed",
             Self::Straggler => "too slow",
+            Self::UnreliableDisk => "its files keep getting damaged",
             Self::Shutdown => "shut down",
             Self::WidthLimit => "the run is too wide",
         })

@@ -618,6 +618,34 @@ fn workers_join_during_a_recovery() {
 }
 
 #[test]
+fn a_member_with_an_unreliable_disk_is_evicted_unless_it_is_the_last() {
+    let mut harness = Harness::new(2, 2, 1);
+    for node in [1, 0] {
+        let message = WorkerMessage::RunEnded {
+            run_epoch: RunEpoch {
+                run: 1,
+                checksum: 0,
+                epoch: harness.epochs[&1].0,
+            },
+            outcome: Outcome::UnreliableDisk("the disk is unreliable".into()),
+        };
+        harness.assert_members(1, &[0, 1][..=node as usize]);
+        assert!(harness.ended_runs.is_empty());
+        harness.send_message(node, message);
+        harness.advance_seconds(1);
+    }
+    let events = harness.scheduler.get_status(harness.now, None).events;
+    let count_events = |text: &str| {
+        events
+            .iter()
+            .filter(|it| it.to_string().contains(text))
+            .count()
+    };
+    assert_eq!(count_events("its files keep getting damaged"), 1);
+    assert_eq!(count_events("the disk is unreliable"), 1);
+}
+
+#[test]
 fn a_worker_that_has_served_for_a_minute_returns_without_a_backoff() {
     let mut harness = Harness::new(2, 2, 1);
     for _ in 0..5 {

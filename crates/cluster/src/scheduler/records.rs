@@ -114,9 +114,9 @@ fn convert_outcome(outcome: message::Outcome, elapsed: Duration) -> Outcome {
                 "cannot decode the result: {error}"
             ))),
         },
-        message::Outcome::Exhausted(reason) | message::Outcome::Incomplete(reason) => {
-            Outcome::Incomplete(reason)
-        }
+        message::Outcome::Exhausted(reason)
+        | message::Outcome::UnreliableDisk(reason)
+        | message::Outcome::Incomplete(reason) => Outcome::Incomplete(reason),
         message::Outcome::InvalidModel(message) => Outcome::Failed(JobError::Invalid(message)),
         message::Outcome::Internal(message) => Outcome::Failed(JobError::Internal(message)),
     }

@@ -218,6 +218,13 @@ impl ChainStore {
         self.shared.remove_held_chains(is_obsolete);
     }
 
+    /// Reads the chains that this member does not own, and removes their runs from the first damaged one on.
+    pub fn remove_damaged_copies(&self) {
+        let chains = self.shared.iterate_chains();
+        let copies = chains.filter(|chain| chain.state.lock().owner_count == 0);
+        copies.for_each(|chain| chain.remove_damaged_runs());
+    }
+
     /// `listener` is called after each run that an owner appends. Only the first one is kept.
     pub fn set_listener(&self, listener: Listener) {
         self.listener.get_or_init(|| listener);

@@ -30,7 +30,7 @@ use crate::store::memory::MemoryAccount;
 use crate::store::{OwnedShard, Storage};
 use crate::{EngineError, Hook, catch_panic};
 
-/// After this many recoveries from unreadable files, a member ends the run.
+/// After this many recoveries from unreadable files, a member leaves the run.
 const MAX_DATA_LOSS_COUNT: u32 = 8;
 /// The effort of a member reflects about this many intervals between two saves.
 const EFFORT_SAVE_COUNT: u64 = 6;
@@ -142,10 +142,10 @@ impl<S: StateSpace> ShardExecutor<S> {
         }
         // After a failed read other files are likely to be lost too, and finding them one by one
         // would cost a recovery each.
-        self.shards.recover_owned_shards();
+        self.shards.recover_shards();
         self.data_loss_count += 1;
         if self.data_loss_count > MAX_DATA_LOSS_COUNT {
-            return Err(EngineError::Exhausted(format!(
+            return Err(EngineError::UnreliableDisk(format!(
                 "the disk is unreliable: spilled states were unreadable {} times",
                 self.data_loss_count
             )));
@@ -278,7 +278,7 @@ impl<S: StateSpace> ShardExecutor<S> {
         self.shards.retired.clear();
         // A loss that shows only later would cost another recovery.
         if (self.shards.owned.iter()).any(|shard| shard.states.lock().has_lost_file()) {
-            self.shards.recover_owned_shards();
+            self.shards.recover_shards();
         }
         let hooks = &self.shards.space.get_compiled().problem.hooks;
         let discards_open_levels = hooks.contains(Hook::DiscardOpenLevels);

@@ -98,8 +98,9 @@ impl<S: StateSpace> OwnedShards<S> {
         opened
     }
 
-    /// Lowers each shard to the intact part of its chain.
-    pub fn recover_owned_shards(&mut self) {
+    /// Lowers each shard and each copy to the intact part of its chain.
+    pub fn recover_shards(&mut self) {
+        self.storage.chains.remove_damaged_copies();
         for shard in &self.owned {
             shard.states.lock().recover_from_chain();
             shard.inbox.lock().clear();

@@ -54,6 +54,19 @@ fn a_drained_member_leaves_without_a_replay() {
 }
 
 #[test]
+fn one_failed_read_finds_all_damaged_copies_of_a_member() {
+    let problem = create_problem("");
+    let mut cluster = run_levels(&problem, 4, 8);
+    (cluster.list_files(0, "levels").iter()).for_each(|path| fs::remove_file(path).unwrap());
+    // The first drain may give the member a shard whose copy is damaged.
+    cluster.drain_members(&[3]);
+    cluster.run_levels(10);
+    cluster.drain_members(&[2, 1]);
+    cluster.expect_result(&search_alone(&problem));
+    assert_eq!(cluster.count_rounds("rebuilding"), 0);
+}
+
+#[test]
 fn a_drain_ends_although_no_member_can_hold_a_copy() {
     let problem = create_problem("");
     let mut cluster = Cluster::new(&problem, 1);

@@ -313,7 +313,10 @@ fn a_disk_that_keeps_losing_files_ends_the_search() {
         (cluster.list_files(0, "").iter()).for_each(|path| DAMAGES[0](path));
         cluster.run_round().err()
     });
-    assert_exhausted(error, "unreliable");
+    assert!(
+        matches!(error, Some(EngineError::UnreliableDisk(_))),
+        "{error:?}"
+    );
 }
 
 #[track_caller]

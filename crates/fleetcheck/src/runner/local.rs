@@ -68,7 +68,14 @@ pub fn search_locally(
         (Ok(Err(JobError::Stopped)), _) => describe_stop(),
         (Ok(result), _) => return Ok(Attempt::Ended(result?)),
         (Err(EngineError::Aborted), Some(reason)) => reason.to_string(),
-        (Err(EngineError::Exhausted(message) | EngineError::LimitReached(message)), _) => message,
+        (
+            Err(
+                EngineError::Exhausted(message)
+                | EngineError::UnreliableDisk(message)
+                | EngineError::LimitReached(message),
+            ),
+            _,
+        ) => message,
         (Err(error), _) => return Err(error.into()),
     };
     let result = execution.describe_stop(&ledger, reason);

@@ -46,7 +46,7 @@ impl Backoff {
             EvictionCause::ConnectionClosed | EvictionCause::HeartbeatTimeout => Duration::ZERO,
             // Only another epoch can show it, and that epoch costs a timeout if the fault remains.
             EvictionCause::LinkFailure => Duration::from_secs(20),
-            EvictionCause::Straggler => Duration::from_secs(60),
+            EvictionCause::Straggler | EvictionCause::UnreliableDisk => Duration::from_secs(60),
             EvictionCause::Shutdown | EvictionCause::WidthLimit => return,
         };
         let previous = (self.duration).filter(|_| now < self.evicted_at + 2 * MAX_BACKOFF);

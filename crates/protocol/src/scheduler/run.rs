@@ -225,7 +225,16 @@ impl ActiveRun {
         if self.epochs.outcome.is_some() || self.epochs.phase == Phase::Queued {
             return;
         }
-        let Outcome::Exhausted(shortage) = outcome else {
+        let survivors = &self.epochs.survivors;
+        if let Outcome::UnreliableDisk(_) = outcome
+            && survivors.len() > 1
+        {
+            if let Some(&worker) = survivors.iter().find(|it| it.node == reporter) {
+                self.quarantine_worker(worker, EvictionCause::UnreliableDisk, context);
+            }
+            return;
+        }
+        let (Outcome::Exhausted(shortage) | Outcome::UnreliableDisk(shortage)) = outcome else {
             self.epochs.outcome = Some(outcome);
             return;
         };

@@ -175,6 +175,10 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     }
 
     fn create_table(&self) -> Self::Table;
+    /// Creates a table that need not grow before it has `entry_count` entries.
+    fn create_table_with_capacity(&self, _entry_count: usize) -> Self::Table {
+        self.create_table()
+    }
     fn get_table_bytes(&self, table: &Self::Table) -> usize;
     /// Returns the memory of a visited set of `entry_count` entries, of which `open_count` are in its open
     /// level, while that is closed. `None` if a table is small beside the sets to which it refers.
@@ -186,6 +190,17 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     /// Whether no insertion can make `table` larger.
     fn has_fixed_size(&self, _table: &Self::Table) -> bool {
         false
+    }
+    /// Adds `entries` of a closed level to `table`, which has no open level. Returns the states that it lacked.
+    fn insert_closed_entries(
+        &self,
+        context: &mut Self::Context,
+        table: &mut Self::Table,
+        entries: &[u64],
+    ) -> RoundResult<CountChecksum> {
+        self.insert_entries(context, table, entries)?;
+        let new_entries = self.close_level(context, table, true)?;
+        self.checksum_entries(context, &new_entries)
     }
     /// Adds the states that `table` lacks to its open level.
     fn insert_entries(

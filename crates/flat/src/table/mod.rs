@@ -26,6 +26,8 @@ pub struct KeyTable {
     layout: KeyLayout,
     records: Box<dyn RecordSet>,
     is_dense: bool,
+    /// Wider columns keep it.
+    capacity: usize,
 }
 
 #[derive(Default)]
@@ -41,6 +43,7 @@ impl KeyTable {
         let is_dense = DenseSet::is_suitable(layout.get_shape(), capacity);
         Self {
             is_dense,
+            capacity,
             records: match layout.get_shape() {
                 shape if is_dense => Box::new(DenseSet::new(shape)),
                 shape if shape.tail_bytes > MAX_QUOTIENTED_TAIL_BYTES => {
@@ -82,7 +85,7 @@ impl KeyTable {
             // All tables widen together. A random phase keeps them from growing together too.
             let wider = Self::new(
                 widths,
-                self.get_key_count() * fastrand::usize(105..155) / 100,
+                (self.get_key_count() * fastrand::usize(105..155) / 100).max(self.capacity),
             );
             std::mem::replace(self, wider).drain_keys(|keys| {
                 self.layout.encode_keys(keys, &mut scratch.batch.words);

@@ -99,14 +99,16 @@ impl<S: StateSpace> Shard<S> {
             true => self.history.iterate_sections(0).cloned().collect(),
             false => self.summaries.list_sections(&self.history),
         };
+        if !self.uses_archive() {
+            let entry_count = self.history.get_entry_count() + self.count_candidates();
+            self.table = space.create_table_with_capacity(entry_count as usize);
+        }
         let mut inserted = CountChecksum::default();
         for (section, section_count) in sections.iter().zip(1..) {
             for block in section.iterate_row_blocks() {
                 space.get_compiled().check_abort()?;
                 decode_entries((&*space, context), block, false, &mut entries)?;
-                space.insert_entries(context, &mut self.table, &entries)?;
-                let new_entries = space.close_level(context, &mut self.table, true)?;
-                inserted += space.checksum_entries(context, &new_entries)?;
+                inserted += space.insert_closed_entries(context, &mut self.table, &entries)?;
                 self.account_memory();
             }
             if let Some(max_bytes) = self.get_generation_bytes() {

@@ -6,7 +6,7 @@ use fleetcheck_model::memory_shares;
 use serde::{Deserialize, Serialize};
 
 use super::Search;
-use super::balance::MIN_GROWTH_FOR_MOVES;
+use super::balance::{MAX_SLOW_FACTOR, MAX_SPEED_BONUS, MIN_GROWTH_FOR_MOVES};
 use super::forecast::estimate_growth;
 use super::load::Effort;
 use super::merge::Merge;
@@ -26,17 +26,19 @@ const URGENT_DEFICIT: f64 = 0.7;
 const MOVE_NANOS: f64 = 1e8;
 /// After a move, ranking a level again takes this share of its time.
 const RANKING_SHARE: f64 = 0.1;
-/// A new owner needs this long to insert an entry of a cold shard into its visited set.
-const WARMING_NANOS_PER_ENTRY: f64 = 120.0;
+/// Until a member has measured it, it needs this long to insert an entry of a cold shard into its visited set.
+const DEFAULT_WARMING_NANOS: f64 = 80.0;
+const MIN_WARMED_COUNT: u64 = 100_000;
 /// A target takes the shards that it can load in its idle time of this many pieces.
 const WARMING_PIECE_COUNT: f64 = 2.0;
 /// Even a member with its full share waits for the others for this share of a piece.
 const MIN_IDLE_SHARE: f64 = 0.1;
-/// A member gets less work if it has less than this share of the median speed in this many pieces in a row,
-/// or less than the second share in one.
-const SLOW_SPEED_SHARE: f64 = 0.65;
-const SLOW_PIECE_COUNT: u32 = 3;
-const URGENT_SPEED_SHARE: f64 = 0.25;
+/// The speed of a member in one piece is noisy, so it has this weight in its speed factor.
+const PIECE_WEIGHT: f64 = 0.12;
+/// The weight if the speed differs from the factor by over 1.5 times. With over 4 times, it replaces the factor.
+const CHANGE_WEIGHT: f64 = 0.4;
+/// The factor of a member that finishes too early to be timed grows by this, up to 1.
+const IDLE_SPEED_GROWTH: f64 = 1.2;
 /// Unless most members have expanded for this long, one stall looks like a slow member.
 const MIN_TIMED_MICROS: u64 = 50_000;
 
@@ -55,19 +57,22 @@ pub struct ShardReport {
     pub sizes: Vec<(u32, ShardSize)>,
     /// Of each member, in the last piece.
     pub efforts: Vec<(u32, Effort)>,
+    /// Of all members, for the shards that they have warmed while they waited.
+    pub warming: Effort,
 }
 
 impl Merge for ShardReport {
     fn merge(&mut self, other: Self) {
         self.sizes.extend(other.sizes);
         self.efforts.extend(other.efforts);
+        self.warming.entry_count += other.warming.entry_count;
+        self.warming.micros += other.warming.micros;
     }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MovePlanner {
-    /// Per member, the consecutive pieces in which it has been slow.
-    slow_piece_counts: Vec<u32>,
+    is_active: bool,
     /// The time that an even load would have saved since it last was even.
     lost_nanos: f64,
 }
@@ -75,52 +80,50 @@ pub struct MovePlanner {
 impl MovePlanner {
     /// Whether a commit of this epoch has timed the members.
     pub fn is_active(&self) -> bool {
-        !self.slow_piece_counts.is_empty()
-    }
-
-    /// Returns the new speed factors: 1, or the share of the median speed that a clearly slow member has.
-    fn record_efforts(
-        &mut self,
-        efforts: &[(u32, Effort)],
-        thread_counts: &[f64],
-    ) -> Vec<(u32, f64)> {
-        self.slow_piece_counts.resize(thread_counts.len(), 0);
-        let max_micros = efforts.iter().map(|it| it.1.micros).max().unwrap_or(0);
-        let long_count = efforts
-            .iter()
-            .filter(|it| it.1.micros >= MIN_TIMED_MICROS)
-            .count();
-        if 2 * long_count <= efforts.len() {
-            return Vec::new();
-        }
-        let max_count = efforts.iter().map(|it| it.1.entry_count).max().unwrap_or(0);
-        // Fixed costs dominate the time of a member with few entries.
-        let timed = (efforts.iter()).filter(|(_, it)| {
-            it.entry_count > 0 && 4 * it.micros > max_micros || 2 * it.entry_count > max_count
-        });
-        let speeds = timed.map(|&(member, effort)| {
-            let thread_micros = effort.micros.max(1) as f64 * thread_counts[member as usize];
-            (member, effort.entry_count as f64 / thread_micros)
-        });
-        let mut speeds = Vec::from_iter(speeds);
-        speeds.sort_by(|left, right| left.1.total_cmp(&right.1));
-        let median = speeds.get(speeds.len() / 2).map_or(1.0, |it| it.1);
-        speeds.retain_mut(|(member, speed)| {
-            let (share, count) = (
-                *speed / median,
-                &mut self.slow_piece_counts[*member as usize],
-            );
-            (*count, *speed) = match share < SLOW_SPEED_SHARE {
-                true => (*count + 1, share),
-                false => (0, 1.0),
-            };
-            *count == 0 || *count >= SLOW_PIECE_COUNT || share < URGENT_SPEED_SHARE
-        });
-        speeds
+        self.is_active
     }
 }
 
+/// Returns the speed `factors` after a piece with `efforts`. A factor estimates a member's share of the median speed.
+fn update_speed_factors(
+    factors: &[f64],
+    efforts: &[(u32, Effort)],
+    thread_counts: &[f64],
+) -> Vec<f64> {
+    let (mut factors, iterate_efforts) = (factors.to_vec(), || efforts.iter().map(|it| it.1));
+    let long_efforts = iterate_efforts().filter(|it| it.micros >= MIN_TIMED_MICROS);
+    if 2 * long_efforts.count() <= efforts.len() {
+        return factors;
+    }
+    let max_micros = iterate_efforts().map(|it| it.micros).max().unwrap_or(0);
+    let max_count = iterate_efforts().map(|it| it.entry_count).max();
+    let mut speeds = Vec::new();
+    for &(member, effort) in efforts.iter().filter(|it| it.1.entry_count > 0) {
+        let (member, factor) = (member as usize, &mut factors[member as usize]);
+        // Fixed costs dominate the time of a member with few entries.
+        if 4 * effort.micros > max_micros || Some(2 * effort.entry_count) > max_count {
+            let thread_micros = effort.micros.max(1) as f64 * thread_counts[member];
+            speeds.push((member, effort.entry_count as f64 / thread_micros));
+        } else {
+            *factor = factor.max((*factor * IDLE_SPEED_GROWTH).min(1.0));
+        }
+    }
+    speeds.sort_by(|left, right| left.1.total_cmp(&right.1));
+    let median = speeds.get(speeds.len() / 2).map_or(1.0, |it| it.1);
+    for (member, speed) in speeds {
+        let (factor, share) = (&mut factors[member], speed / median);
+        let weight = match (share / *factor).max(*factor / share) {
+            ..1.5 => PIECE_WEIGHT,
+            ..4.0 => CHANGE_WEIGHT,
+            _ => 1.0,
+        };
+        *factor = (*factor + weight * (share - *factor)).min(MAX_SPEED_BONUS);
+    }
+    factors
+}
+
 /// The work of each shard, and what each member should and does have.
+#[derive(Clone)]
 struct Loads {
     sizes: Vec<f64>,
     shares: Vec<f64>,
@@ -141,6 +144,17 @@ impl Loads {
             shares,
             deficits,
         }
+    }
+
+    /// Returns the loads after the moves to `targets`.
+    fn apply_moves(&self, search: &Search, targets: &BTreeMap<u32, u32>) -> Self {
+        let mut loads = self.clone();
+        for (&shard, &target) in targets {
+            let size = self.sizes[shard as usize];
+            loads.deficits[search.map.shards[shard as usize].owner as usize] += size;
+            loads.deficits[target as usize] -= size;
+        }
+        loads
     }
 
     /// Returns the greatest excess of a member and the greatest deficit, as shares of what each should have.
@@ -252,9 +266,13 @@ impl Search {
             || self.pieces.load.stored_bytes
                 > memory_shares::REBALANCING.compute_bytes(memory_limit);
         if !tuning.ignore_speeds {
-            let factors = self
-                .move_planner
-                .record_efforts(&report.efforts, &thread_counts);
+            self.move_planner.is_active = true;
+            let factors = &self.balancer.speed_factors;
+            let mut factors = update_speed_factors(factors, &report.efforts, &thread_counts);
+            // A small gain of speed is not worth the memory of the faster members.
+            (factors.iter_mut())
+                .filter(|factor| is_memory_scarce && **factor > MAX_SLOW_FACTOR)
+                .for_each(|factor| *factor = 1.0);
             self.balancer.set_speed_factors(factors);
         }
         let sizes = shards.iter().map(|shard| match is_memory_scarce {
@@ -270,15 +288,26 @@ impl Search {
             deficit,
             speed_factors = ?self.balancer.speed_factors,
             efforts = ?report.efforts,
+            warming = ?report.warming,
             warming_count = shards.iter().filter(|it| it.is_warming).count(),
             "measured the shards"
         );
+        // Thieves absorb most of an excess.
+        let lost_share = match previous.is_stealing && !is_memory_scarce {
+            true => excess * (1.0 - self.balancer.costs.estimate_stealing_gain()).min(1.0),
+            false => excess,
+        };
         let lost_nanos = &mut self.move_planner.lost_nanos;
-        *lost_nanos = (*lost_nanos + (excess.min(1.0) - TOLERATED_EXCESS) * piece_nanos).max(0.0);
+        *lost_nanos =
+            (*lost_nanos + (lost_share.min(1.0) - TOLERATED_EXCESS) * piece_nanos).max(0.0);
+        let nanos_per_entry = match report.warming.entry_count {
+            ..MIN_WARMED_COUNT => DEFAULT_WARMING_NANOS,
+            count => 1000.0 * report.warming.micros as f64 / count as f64,
+        };
         // The keys' shares of a level drift, so shards move only once the excess has cost as much as that will.
         let entry_count: u64 = shards.iter().map(|shard| shard.entry_count).sum();
         let warming_nanos =
-            WARMING_NANOS_PER_ENTRY * entry_count as f64 / thread_counts.iter().sum::<f64>();
+            nanos_per_entry * entry_count as f64 / thread_counts.iter().sum::<f64>();
         let is_due = !self.moves.is_empty()
             || tuning.ignore_speeds
             || excess > URGENT_EXCESS
@@ -295,7 +324,12 @@ impl Search {
         // A shard that is still cold loses nothing by moving again.
         let mut order = Vec::from_iter(0..shards.len());
         order.sort_by_key(|&shard| !shards[shard].is_warming);
-        let targets = select_targets(self, &loads, &order);
+        let mut targets = select_targets(self, &loads, &order);
+        // The shards of the slowest member may be too large to move.
+        let (next_excess, _) = loads.apply_moves(self, &targets).measure_imbalance();
+        if excess - next_excess < TOLERATED_EXCESS / 2.0 && deficit < TOLERATED_DEFICIT {
+            targets.clear();
+        }
         ready_shards
             .retain(|&shard| targets.get(&shard).copied() == self.moves.get_target(shard as usize));
         self.moves.set_targets(targets);
@@ -316,7 +350,7 @@ impl Search {
             idle_shares.map(|share| (share + MIN_IDLE_SHARE) * WARMING_PIECE_COUNT * piece_nanos),
         );
         let compute_cost = |shard: usize, member: usize| {
-            shards[shard].entry_count as f64 * WARMING_NANOS_PER_ENTRY / thread_counts[member]
+            shards[shard].entry_count as f64 * nanos_per_entry / thread_counts[member]
         };
         for shard in (0..shards.len()).filter(|&shard| shards[shard].is_warming) {
             let owner = self.map.shards[shard].owner as usize;
@@ -337,5 +371,36 @@ impl Search {
             has_time
         });
         ready_shards
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the factors after `piece_count` pieces, in which members of `speeds` have shares by their factors.
+    fn simulate_pieces(mut factors: Vec<f64>, speeds: &[f64], piece_count: usize) -> Vec<f64> {
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..piece_count {
+            let efforts = factors.iter().zip(speeds).map(|(factor, speed)| Effort {
+                entry_count: (1e6 * factor) as u64,
+                micros: (1e6 * factor / speed * (0.9 + 0.2 * random.f64())) as u64,
+            });
+            let efforts = Vec::from_iter((0..).zip(efforts));
+            factors = update_speed_factors(&factors, &efforts, &vec![1.0; speeds.len()]);
+        }
+        factors
+    }
+
+    #[test]
+    fn the_speed_factors_approach_the_speeds() {
+        let speeds = [1.0, 1.0, 0.8, 1.0, 0.5, 1.0, 0.1, 1.0];
+        assert!(simulate_pieces(vec![1.0; 8], &speeds, 1)[6] < 0.12);
+        let factors = simulate_pieces(vec![1.0; 8], &speeds, 20);
+        for (factor, speed) in factors.iter().zip(speeds) {
+            assert!((factor / speed - 1.0).abs() < 0.08, "{factors:?}");
+        }
+        let recovered = simulate_pieces(factors, &[1.0; 8], 20);
+        assert!(recovered.iter().all(|&it| it > 0.9), "{recovered:?}");
     }
 }

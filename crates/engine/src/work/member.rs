@@ -50,6 +50,8 @@ pub struct ShardExecutor<S: StateSpace> {
     effort: Effort,
     /// Of the expansion in the last piece.
     piece_effort: Effort,
+    /// The entries of the shards that were warmed in idle time, and the time of a thread for them.
+    warming_effort: Effort,
     /// Of the batches that were inserted before the step that consumes them.
     early_report: Report,
     /// The last step has failed, so a shard may lack the level whose successors arrive.
@@ -70,6 +72,7 @@ impl<S: StateSpace> ShardExecutor<S> {
             shared_memory: MemoryAccount::new(&storage.budget),
             effort: Effort::default(),
             piece_effort: Effort::default(),
+            warming_effort: Effort::default(),
             early_report: Report::default(),
             has_failed: false,
             data_loss_count: 0,
@@ -389,6 +392,8 @@ impl<S: StateSpace> Executor for ShardExecutor<S> {
             let first_level = (search.committed.level_count).saturating_sub(RECENT_LEVEL_COUNT);
             report.shards.sizes = self.shards.list_sizes(first_level);
             report.shards.efforts = vec![(input.member, self.piece_effort)];
+            report.shards.warming = self.warming_effort;
+            self.speed_factor = search.balancer.speed_factors[input.member as usize];
         }
         Ok(report)
     }
@@ -415,6 +420,7 @@ impl<S: StateSpace> Executor for ShardExecutor<S> {
         if self.has_failed || shards.is_empty() {
             return Ok(false);
         }
+        let start = Instant::now();
         let result = self.open_round(None, None, |round| {
             round.run_tasks(&shards, |state, shard| {
                 let mut states = shard.states.lock();
@@ -422,6 +428,10 @@ impl<S: StateSpace> Executor for ShardExecutor<S> {
                 states.warm_if_profitable(&mut state.context)
             })
         });
+        for shard in shards.iter().filter(|_| result.is_ok()) {
+            self.warming_effort.entry_count += shard.states.lock().history.get_entry_count();
+            self.warming_effort.micros += start.elapsed().as_micros() as u64;
+        }
         let report = self.create_report(result.map(|()| StepResult::None))?;
         self.early_report.merge(report).map(|()| true)
     }

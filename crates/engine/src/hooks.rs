@@ -10,6 +10,8 @@ pub enum Hook {
     SkewedHash,
     /// Gives each member few shards, so that a test with many saves creates few files.
     FewShards,
+    /// Plants a fault: the backup of a member's ranks has half their values.
+    HalveBackupRanks,
     /// Cuts levels into a few pieces, differently in each epoch.
     RandomPieces,
     /// Plants a fault: a level that was closed before its traffic was checked survives its epoch.

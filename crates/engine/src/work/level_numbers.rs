@@ -234,6 +234,11 @@ impl LevelNumbers {
         self.set_origins(origins, Some(ranks));
     }
 
+    /// Returns the ascending origins of the only cell, and their ranks.
+    pub fn get_ranked_origins(&self) -> (&[u128], &[u64]) {
+        (&self.origins, self.ranks.as_deref().unwrap_or_default())
+    }
+
     pub fn get_rank(&self, origin: u128) -> RoundResult<u64> {
         let describe_absence = || EngineError::Internal(format!("the origin {origin} has no rank"));
         Ok(self.find_rank(origin).ok_or_else(describe_absence)?)

@@ -185,10 +185,12 @@ impl<S: StateSpace> ShardExecutor<S> {
             _ => None,
         };
         let (effort, mut ranking) = (self.effort, std::mem::take(&mut self.ranking));
-        let mut result = self.open_round(Some(input), end, |round| {
+        let result = self.open_round(Some(input), end, |round| {
             run_step(round, input, effort, &mut ranking)
-        })?;
+        });
+        // The ranks outlast an aborted round.
         self.ranking = ranking;
+        let mut result = result?;
         if let (RoundStep::Level(step), StepResult::Level(report)) = (step, &mut result) {
             self.measure_load(input, *step, start, report);
         }
@@ -311,7 +313,7 @@ impl<S: StateSpace> ShardExecutor<S> {
                 location: Default::default(),
                 speed_factor: self.speed_factor,
                 chains: self.shards.list_chains(),
-                ranked_shards: self.ranking.ranked_shards.clone(),
+                ranked_shards: self.ranking.list_ranked_shards(),
                 fingerprint: self.shards.space.get_compiled().fingerprint,
             }],
         })

@@ -53,6 +53,10 @@ impl<S: StateSpace> OwnedShards<S> {
         }
     }
 
+    pub fn list_owned_chains(&self) -> Vec<ChainId> {
+        Vec::from_iter(self.owned.iter().map(|it| self.create_chain_id(&it.range)))
+    }
+
     /// Lists the owned shards, and the other chains of the member.
     pub fn list_chains(&self) -> Vec<ChainInventory> {
         let held = self.storage.chains.list_positions().into_iter();

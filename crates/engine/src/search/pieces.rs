@@ -26,6 +26,10 @@ const MIN_BARRIERS_PER_COMMIT: u64 = 50;
 const GROWTH_RANGE: (f64, f64) = (0.5, 4.0);
 /// Closing and sorting a level takes about a tenth of the time that expanding it does.
 const MIN_LONG_LEVEL_PIECE_COUNT: u32 = 12;
+/// A delta costs about a twentieth of a piece, however long it is, and a loss repeats the pieces since the last one. So
+/// deltas are written at this interval, or at this fraction of the time since the last loss if that is shorter.
+const MAX_DELTA_INTERVAL_MICROS: u64 = 3_000_000;
+const DELTAS_PER_LOSS: u64 = 8;
 /// The chains of the previous sharding are kept for this many saves.
 const RETAINED_SAVE_COUNT: u32 = 5;
 
@@ -156,8 +160,12 @@ pub fn needs_commit(search: &Search, step: LevelStep, problem: &Problem) -> bool
 /// other only once.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SaveSchedule {
+    /// Whether a round saves if that needs no delta.
     is_due: bool,
+    is_delta_due: bool,
     unsaved_micros: u64,
+    /// `None` until the search has lost the owner of a shard.
+    pub micros_since_loss: Option<u64>,
     /// What the last save but one has written, and the last.
     pub positions: [Position; 2],
     /// Since the sharding has changed, or the epoch has begun.
@@ -167,7 +175,12 @@ pub struct SaveSchedule {
 impl SaveSchedule {
     /// Whether members save in a round with `step`.
     pub fn is_due(&self, step: &RoundStep) -> bool {
-        (self.is_due || matches!(step, RoundStep::Move { .. } | RoundStep::Stop)) && step.may_save()
+        step.may_save()
+            && match step {
+                RoundStep::Move { .. } | RoundStep::Stop => true,
+                RoundStep::Level(step) if step.from > 0 => self.is_delta_due,
+                _ => self.is_due,
+            }
     }
 
     /// Records a round with `step`, before which the shards had the position `committed`.
@@ -180,23 +193,39 @@ impl SaveSchedule {
     ) {
         if self.is_due(step) {
             (self.unsaved_micros, self.save_count) = (0, self.save_count + 1);
-            self.is_due = false;
+            (self.is_due, self.is_delta_due) = (false, false);
             self.positions = [self.positions[1], committed];
         }
-        self.unsaved_micros += busy_micros * u64::from(!tuning.ignore_speeds);
-        let default_micros = match (member_count, self.save_count) {
+        let busy_micros = busy_micros * u64::from(!tuning.ignore_speeds);
+        self.unsaved_micros += busy_micros;
+        (self.micros_since_loss.iter_mut()).for_each(|micros| *micros += busy_micros);
+        if let Some(millis) = tuning.checkpoint_interval_ms {
+            if self.unsaved_micros >= millis.saturating_mul(1000) {
+                self.set_due();
+            }
+            return;
+        }
+        let piece_micros = compute_piece_micros(member_count);
+        self.is_due |= match (member_count, self.save_count) {
             // The first save sorts all levels so far, which a short search need not do.
-            (1, 0) => LONE_PIECE_MICROS,
+            (1, 0) => self.unsaved_micros >= LONE_PIECE_MICROS,
             // Nearly every piece is longer than half of the intended time.
-            _ => compute_piece_micros(member_count) / 2,
+            _ => self.unsaved_micros >= piece_micros / 2,
         };
-        let interval_micros = (tuning.checkpoint_interval_ms)
-            .map_or(default_micros, |millis| millis.saturating_mul(1000));
-        self.is_due |= self.unsaved_micros >= interval_micros;
+        if let RoundStep::Level(step) = step {
+            let interval_micros = (self.micros_since_loss.unwrap_or(u64::MAX) / DELTAS_PER_LOSS)
+                .min(MAX_DELTA_INTERVAL_MICROS);
+            let remaining_piece_count = (WHOLE - step.to).div_ceil((step.to - step.from).max(1));
+            // The run of the next level makes the deltas obsolete.
+            self.is_delta_due |= self.is_due
+                && step.to < WHOLE
+                && self.unsaved_micros + piece_micros / 2 >= interval_micros
+                && 2 * u64::from(remaining_piece_count) * piece_micros >= interval_micros;
+        }
     }
 
     pub fn set_due(&mut self) {
-        self.is_due = true;
+        (self.is_due, self.is_delta_due) = (true, true);
     }
 
     pub fn record_new_sharding(&mut self) {
@@ -206,5 +235,39 @@ impl SaveSchedule {
     /// Whether the chains of the current sharding are likely to have copies.
     pub fn has_saved_sharding(&self) -> bool {
         self.save_count >= RETAINED_SAVE_COUNT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the indexes of the pieces before which 8 members save, in a level of `piece_count` pieces of 1 s.
+    fn list_saves(piece_count: u32, micros_since_loss: Option<u64>) -> Vec<u32> {
+        let mut saves = SaveSchedule {
+            is_due: true,
+            micros_since_loss,
+            ..SaveSchedule::default()
+        };
+        let get_fraction = |index| WHOLE / piece_count * index;
+        Vec::from_iter((0..piece_count).filter(|&index| {
+            let step = RoundStep::Level(LevelStep {
+                from: get_fraction(index),
+                to: get_fraction(index + 1),
+                ..LevelStep::default()
+            });
+            let is_due = saves.is_due(&step);
+            let round = (&step, Position::default());
+            saves.record_round(round, PIECE_MICROS, 8, &Tuning::default());
+            is_due
+        }))
+    }
+
+    #[test]
+    fn deltas_follow_every_piece_only_after_a_recent_loss() {
+        assert_eq!(list_saves(4, None), [0]);
+        assert_eq!(list_saves(8, None), [0, 3, 6]);
+        assert_eq!(list_saves(8, Some(0)), [0, 1, 2, 3, 4, 5, 6, 7]);
+        assert_eq!(list_saves(8, Some(60_000_000)), [0, 3, 6]);
     }
 }

@@ -155,6 +155,9 @@ pub struct Estimates {
     pub micros_per_entry: Option<f64>,
     pub costs: Costs,
     pub may_steal: bool,
+    pub micros_since_loss: Option<u64>,
+    /// The epoch was about to stop at a commit, so a missing owner is no loss.
+    pub was_stopping: bool,
     pub encoding: EncodingSchedule,
 }
 

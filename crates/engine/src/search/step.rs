@@ -78,7 +78,7 @@ pub struct MeasureShardsStep {
     pub closes_next_level: bool,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct LevelStep {
     pub level: u32,
     /// The fractions at which the piece starts and ends.

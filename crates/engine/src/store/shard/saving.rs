@@ -45,7 +45,12 @@ impl<S: StateSpace> Shard<S> {
 
     fn encode_section(&self, context: &mut S::Context, entries: &[u64]) -> RoundResult<Section> {
         let (space, block_memory) = (&*self.space, &self.storage.block_memory);
-        let block_length = get_delta_block_length(space, &self.storage.budget);
+        // Long blocks repeat fewer values. Only the merge of a cold shard gains from short ones.
+        let budget = &self.storage.budget;
+        let block_length = match self.is_warm && budget.get_pressure() == Pressure::None {
+            true => get_block_length(space, budget),
+            false => get_delta_block_length(space, budget),
+        };
         let tally = space.checksum_entries(context, entries)?;
         let is_faulty = (space.get_compiled().problem.hooks).contains(Hook::OmitEncodedEntry);
         let entries = &entries[usize::from(is_faulty) * space.get_entry_length()..];

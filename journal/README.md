@@ -98,6 +98,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Recovery without rollback](design/recovery-without-rollback.md) | Pieces of a second, positions that need no ledger, and ranks that outlast a move |
 | [Copies](design/copies.md) | Groups of eight hold each chain, a drain is a loss at a commit, and shards move to their holders |
 | [Faults on a quiet machine](design/faults-on-a-quiet-machine.md) | Turnover costs 1.1 to 1.6 times the run, and spilling 3 times |
+| [What recovery costs](design/cost-of-recovery.md) | Deltas follow the rate of losses, ranks have a backup, and shares follow the speeds |
 | [Sorted runs](design/sorted-runs.md) | Blocks sorted on dictionary ranks, and shards that merge them instead of spilling a table |
 | [Token workers](design/token-workers.md) | Workers without a log or a stored id, and a leader whose state is bounded under turnover |
 | [Exhausted runs](design/exhausted-runs.md) | A run is repeated only if an allocation exceeds every capacity that has failed |

@@ -1,0 +1,60 @@
+# What recovery costs, with and without faults
+
+[Recovery without rollback](recovery-without-rollback.md) missed several of its targets [on a quiet machine](faults-on-a-quiet-machine.md). This entry breaks those costs into parts. *Log* and *Neon* are
+the models of that entry, on 8 workers with one core each.
+
+## Where the time went
+
+The `timeline` log has each member's processor time in each round, which a loaded machine distorts far less than wall time. Profiles with call graphs gave the shares.
+
+| Part | Log | Grows with |
+|---|---|---|
+| Encoding deltas | 7.6% of the processor time | The number of blocks: each sorts and compresses its own values |
+| Sorting the closed levels | 2.8% | The states |
+| The copy threads | 4.3%, of which 60% in system calls | The number of runs |
+| The slowest member of a piece | 70.3 s, against a mean of 58.3 s | See [Shares](#shares) |
+| Detection of a crash and the next epoch | 0.07 s | |
+| The aborted piece | 0.65 s on average | |
+| Loading a restored shard | 120 ns a state. Pieces that had to load their shards took up to 2.7 s instead of 0.5 s. | The age of the run |
+| Ranking the level again (Neon) | 12 to 20% of a level, in one of four or five levels | The width of the level |
+
+## Deltas
+
+A delta after every piece is insurance whose premium was 12% of a run. If a save costs *C*, losses are *M* apart and a replay takes half the time of the original, the best interval is about 2√(*CM*). With *C* = 0.08 s that is
+1.8 s for a loss every 10 s, and 4.4 s for one a minute.
+
+| Option | Judgement |
+|---|---|
+| No deltas until the first loss | The least expected time, but that loss repeats a quarter of a level: 12 minutes of a night. |
+| A fixed interval of 3 s | A replay of TLA+ takes nearly as long as the original, so Neon would lose 14% instead of 8% under a loss every 10 s (computed). |
+| **An eighth of the time since the last loss, and at most 3 s** | Chosen. A drain is no loss, since it saves on demand. The last piece of a level gets no delta unless losses are frequent. |
+
+A warm shard also writes its deltas in blocks of the full length. The short ones help only the merge of a cold shard, which adapts to either. None of this affects a result: a chain promises only its position.
+
+## Loading a shard
+
+The closed levels went through the open level of a visited set that began empty, so each state was packed, unpacked and copied about three times as the set grew. Now the set has its final size, and the states go straight into it.
+The check stays: the states that were *new* to the set must have the count and the checksum of the shard's levels, so a missing, repeated or altered state is an internal error.
+
+## Ranks
+
+Two things lost them. An aborted round dropped the ranks on every survivor, because an early return skipped the statement that put them back. And the lost member's ranks had no copy.
+
+| Option | Judgement |
+|---|---|
+| Ranks in the chains | They need a third kind of run, and a position between closed and ranked. |
+| The members that sort a range keep it | No further traffic, but the lost member's own range is missing, and the ranges name members of an earlier epoch. |
+| **One more round, in which each member sends its origins and ranks to another** | About 6 bytes a state. The existing fetch then finds them through the inventory. |
+
+The backup is made once for a level. A member keeps every rank that it has ever had in that level, so after a loss or a move the ranks of a shard are usually on two members again. If both are lost, the level is ranked anew.
+
+**Soundness.** A rank is a function of the model and the level alone, so it is the same wherever and whenever it was computed. A member claims a shard only once it has the ranks of all its states, and a claim names the
+level and the chain, whose id covers the strategy and the key. Ranks are only added within a level, so an abort invalidates no claim. An origin without a rank is an internal error. `a_loss_within_a_ranked_level_fetches_the_ranks_from_their_backup` asserts
+that the fetch happens, and catches a planted backup with wrong ranks.
+
+## Shares
+
+I expected the noise of single pieces to cause the waiting, and sketched members that run ahead into the next piece. The timeline refuted that. Summed over the run, the slowest member of each *piece* took 70.3 s, that of each *level* 68.1 s, the slowest
+of the *run* 64.4 s, and the mean 58.3 s. So running ahead could gain 3%. The drift of the keys' shares costs 5%, and members that are slower throughout 9%.
+
+The planner treated every member above 65% of the median speed as equally fast. Now each has a smoothed speed factor. It also measures how long loading takes, discounts an excess that thieves absorb, and drops a plan that does not relieve the slowest member.

@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::error::{Interruption, describe_error};
+use crate::error::{Interruption, describe_error, ensure};
 use crate::planner::MemberPlanner;
 use crate::replication::Replication;
 use crate::search::Search;
+use crate::search::distribution::compute_parts_digest;
 use crate::search::holders::Location;
 use crate::search::ledger::{Ledger, LoggedLedger};
 use crate::search::progress::{describe_coverage, describe_progress};
@@ -167,6 +168,13 @@ impl Driver {
         self.remove_obsolete_chains();
         self.replication.follow_search(&self.search);
         let step = &self.search.step;
+        if let RoundStep::ShareParts { delivery, .. } = step {
+            for &(receiver, _) in delivery.routes.iter().filter(|it| it.1 == self.member) {
+                let parts = postcard::to_stdvec(&self.search.wire.parts);
+                outbox.send_batch(receiver as usize, parts.expect("parts are serializable"))?;
+            }
+            return Ok(Report::default());
+        }
         let is_save_due =
             self.search.saves.is_due(step) || self.is_always_saving && step.may_save();
         if is_save_due {
@@ -327,7 +335,28 @@ impl Driver {
         }
     }
 
+    /// Adopts the agreed parts, if the round that has just ended has sent them to this member.
+    fn receive_parts(&mut self) -> Result<(), EngineError> {
+        let RoundStep::ShareParts { delivery, .. } = &self.search.step else {
+            return Ok(());
+        };
+        for batches in self.batches.take_batches_before(self.round + 1) {
+            while let Some(batch) = batches.pop_batch().map_err(describe_error("lost parts"))? {
+                self.search.wire.parts =
+                    postcard::from_bytes(&batch).map_err(describe_error("malformed parts"))?;
+            }
+        }
+        let digest = compute_parts_digest(&self.search.wire.parts);
+        ensure!(
+            digest == delivery.digest,
+            "the agreed parts have the digest {digest:x} instead of {:x}",
+            delivery.digest
+        );
+        Ok(())
+    }
+
     pub fn advance_round(&mut self, report: Report) -> Result<Advance, EngineError> {
+        self.receive_parts()?;
         let mut update = self.logged.create_empty_update();
         match report.result {
             StepResult::Solo(search, entries) => {

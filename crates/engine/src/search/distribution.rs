@@ -73,12 +73,58 @@ pub struct WireAgreement {
     has_missing_values: bool,
 }
 
+/// An agreement in an inventory. Its parts can take megabytes, which each member would send to every neighbor.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WireSummary {
+    generation: u32,
+    pub parts_digest: u64,
+    sampled_entry_count: u64,
+    has_missing_values: bool,
+}
+
+pub fn compute_parts_digest(parts: &AgreedParts) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(parts).expect("parts are serializable"))
+}
+
+/// Sends the agreed parts to the members that lack them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartsDelivery {
+    pub digest: u64,
+    /// Each receiver with its sender.
+    pub routes: Vec<(u32, u32)>,
+}
+
+impl PartsDelivery {
+    /// `digests` are those of the parts of each member. Returns `None` if no member lacks the parts with `digest`.
+    pub fn new(digest: u64, digests: impl Iterator<Item = u64>) -> Option<Self> {
+        let (senders, receivers): (Vec<_>, Vec<_>) =
+            (0..).zip(digests).partition(|it| it.1 == digest);
+        let pairs = receivers.iter().zip(senders.iter().cycle());
+        let routes = Vec::from_iter(pairs.map(|(receiver, sender)| (receiver.0, sender.0)));
+        (!routes.is_empty() && digest != compute_parts_digest(&AgreedParts::default()))
+            .then_some(Self { digest, routes })
+    }
+}
+
 impl WireAgreement {
-    /// Returns the agreement of a new epoch. Members may have different values of the last generation.
-    pub fn into_next_generation(self) -> Self {
+    pub fn summarize_agreement(&self) -> WireSummary {
+        WireSummary {
+            generation: self.generation,
+            parts_digest: compute_parts_digest(&self.parts),
+            sampled_entry_count: self.sampled_entry_count,
+            has_missing_values: self.has_missing_values,
+        }
+    }
+
+    /// Returns the agreement of a new epoch, which has no parts unless this one has those of `summary`. Members may
+    /// have different values of the last generation.
+    pub fn into_next_generation(self, summary: &WireSummary) -> Self {
+        let parts = Some(self.parts).filter(|it| compute_parts_digest(it) == summary.parts_digest);
         Self {
-            generation: self.generation + 1,
-            ..self
+            generation: summary.generation + 1,
+            parts: parts.unwrap_or_default(),
+            sampled_entry_count: summary.sampled_entry_count,
+            has_missing_values: summary.has_missing_values,
         }
     }
 

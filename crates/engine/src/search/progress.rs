@@ -87,8 +87,10 @@ pub fn describe_progress(search: &Search, compiled: &CompiledProblem) -> Progres
         .sum();
     Progress {
         phase: search.step.get_phase().into(),
-        is_replaying: matches!(search.step, RoundStep::Inventory | RoundStep::Seed)
-            || search.step.get_piece().is_some_and(|step| step.is_replay),
+        is_replaying: matches!(
+            search.step,
+            RoundStep::Inventory | RoundStep::ShareParts { .. } | RoundStep::Seed
+        ) || search.step.get_piece().is_some_and(|step| step.is_replay),
         is_safety_complete,
         phase_percentage: compute_phase_percentage(search),
         has_counterexample: has_counterexample(search),

@@ -233,6 +233,7 @@ mod tests {
             speed_factor: 1.0,
             chains: Vec::new(),
             ranked_shards: None,
+            parts_digest: 0,
             fingerprint: 0,
         }));
         let ids = ledger.sharding.list_chains(&ledger.strategy);

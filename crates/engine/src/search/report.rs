@@ -7,7 +7,7 @@ use fleetcheck_flat::NewValues;
 use fleetcheck_liveness::LeastState;
 use serde::{Deserialize, Serialize};
 
-use super::distribution::{DistributionProposal, EncodingSchedule, WireAgreement};
+use super::distribution::{DistributionProposal, EncodingSchedule, WireSummary};
 use super::findings::Findings;
 use super::holders::Location;
 use super::ledger::Ledger;
@@ -127,7 +127,7 @@ pub struct InventoryReport {
     pub ledger: Ledger,
     pub planning: Box<PlanningSchedule>,
     /// The one of the greatest generation.
-    pub wire: Box<WireAgreement>,
+    pub wire: WireSummary,
     /// Those of the member with `ledger`.
     pub estimates: Estimates,
     /// Those that the ledgers of the greatest strategy name.
@@ -145,6 +145,8 @@ pub struct MemberInventory {
     pub chains: Vec<ChainInventory>,
     /// A level, and the shards of which the member has all ranks in it.
     pub ranked_shards: Option<(u32, Vec<ChainId>)>,
+    /// Of its agreed parts.
+    pub parts_digest: u64,
     /// Of its compiled problem.
     pub fingerprint: u64,
 }
@@ -179,8 +181,7 @@ impl InventoryReport {
         self.members.append(&mut other.members);
         *self.planning = std::mem::take(&mut *self.planning).select_latest(*other.planning);
         // Members merge in different orders, so no two different values may tie.
-        let get_wire_rank = |wire: &WireAgreement| (wire.generation, encode_value(wire));
-        if get_wire_rank(&self.wire) < get_wire_rank(&other.wire) {
+        if self.wire < other.wire {
             self.wire = other.wire;
         }
         if self.ledger.strategy < other.ledger.strategy {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use fleetcheck_liveness::Check;
 use serde::{Deserialize, Serialize};
 
+use super::distribution::PartsDelivery;
 use super::numbering::{Numbering, RankPhase};
 use super::position::WHOLE;
 use crate::Summary;
@@ -15,6 +16,11 @@ pub enum RoundStep {
     /// Report the surviving shards and ledgers.
     #[default]
     Inventory,
+    /// Give all members the agreed parts, and go on with `next`.
+    ShareParts {
+        delivery: PartsDelivery,
+        next: Box<RoundStep>,
+    },
     /// Send the start states.
     Seed,
     /// Close a level in the shards that lack it, and expand a piece of it.
@@ -157,7 +163,7 @@ impl RoundStep {
             Self::Stop | Self::Stopped(_) => "stop",
             Self::Move { .. } => "move",
             Self::Rank { .. } => "ranking",
-            Self::Inventory | Self::Seed => "starting",
+            Self::Inventory | Self::ShareParts { .. } | Self::Seed => "starting",
             _ => self.get_phase(),
         }
     }
@@ -166,7 +172,8 @@ impl RoundStep {
     pub fn get_phase(&self) -> &'static str {
         match self {
             _ if self.get_piece().is_some_and(|step| step.is_replay) => "rebuilding",
-            Self::Inventory | Self::Seed | Self::Stop | Self::Stopped(_) => "exploring",
+            Self::Inventory | Self::ShareParts { .. } | Self::Seed => "exploring",
+            Self::Stop | Self::Stopped(_) => "exploring",
             Self::Level(_) | Self::Commit { .. } | Self::Rank { .. } => "exploring",
             Self::Plan { .. } | Self::Sample { .. } | Self::Distribute { .. } => "planning",
             Self::MeasureShards(_) | Self::Move { .. } | Self::Transfer | Self::Install => {

@@ -301,10 +301,12 @@ impl<S: StateSpace> ShardExecutor<S> {
         })?;
         let ledger = &input.search.ledger;
         let shardings = ledger.previous_sharding.iter().chain([&ledger.sharding]);
+        let wire = input.search.wire.summarize_agreement();
+        let parts_digest = wire.parts_digest;
         Ok(InventoryReport {
             ledger: ledger.clone(),
             planning: input.search.planning.clone().into(),
-            wire: input.search.wire.clone().into(),
+            wire,
             estimates: input.search.get_estimates(),
             shardings: shardings.cloned().collect(),
             members: vec![MemberInventory {
@@ -314,6 +316,7 @@ impl<S: StateSpace> ShardExecutor<S> {
                 speed_factor: self.speed_factor,
                 chains: self.shards.list_chains(),
                 ranked_shards: self.ranking.list_ranked_shards(),
+                parts_digest,
                 fingerprint: self.shards.space.get_compiled().fingerprint,
             }],
         })

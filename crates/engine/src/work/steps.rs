@@ -170,6 +170,7 @@ pub fn run_step<S: StateSpace>(
             target,
         } => StepResult::Predecessor(round.find_predecessor(*level, fractions.clone(), target)?),
         RoundStep::Inventory
+        | RoundStep::ShareParts { .. }
         | RoundStep::Plan { .. }
         | RoundStep::Liveness(_)
         | RoundStep::Finished(_) => StepResult::None,

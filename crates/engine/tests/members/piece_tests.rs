@@ -236,49 +236,47 @@ fn a_join_and_a_move_within_a_ranked_level_fetch_the_known_ranks() {
     assert!(moved_count > 0);
 }
 
-/// Aborts each piece but the first of the ranked levels, and loses a member. Returns the summaries of the
-/// searches that have then fetched the ranks of that level.
-fn lose_ranked_pieces(problem: &Problem) -> Vec<Summary> {
-    let steps = list_steps(problem, 4);
-    let windows = steps.windows(4).enumerate();
-    let windows = windows.filter(|it| it.1 == ["ranking", "level", "commit", "level"]);
-    let summaries = windows.filter_map(|(round, _)| {
-        let mut cluster = Cluster::new(problem, 4);
-        cluster.is_copying = true;
-        cluster.run_until(|cluster| cluster.phases.len() == round + 1);
-        let level_count = cluster.count_levels();
-        cluster.run_until(|cluster| cluster.phases.len() == round + 3);
-        if cluster.count_levels() > level_count {
-            return None;
+/// Replaces a member during the second piece of each ranked level, and requires that the others fetch its ranks.
+/// Returns the number of those losses, and the summary.
+fn lose_ranked_pieces(problem: &Problem) -> (usize, Summary) {
+    let mut cluster = Cluster::new(problem, 4);
+    cluster.is_copying = true;
+    let (mut steps, mut loss_count) = (Vec::new(), 0);
+    loop {
+        steps.push(get_step_name(&cluster));
+        // The fourth round of a ranking sends the backup, unless the level has only one piece.
+        if steps.ends_with(&[&["ranking"; 4][..], &["level", "commit", "level"]].concat()) {
+            for member in &cluster.members {
+                member.engine.abort_epoch();
+                assert!(member.engine.run_round(&cluster).is_err());
+            }
+            cluster.exchange_copies();
+            cluster.remove_member(loss_count % 4);
+            let later_steps = [(); 4].map(|()| {
+                let step = get_step_name(&cluster);
+                cluster.run_round().unwrap();
+                step
+            });
+            assert_eq!(later_steps[..3], ["starting", "ranking", "ranking"]);
+            assert_ne!(later_steps[3], "ranking");
+            cluster.add_member(|_| {});
+            loss_count += 1;
+        } else if let Some(summary) = cluster.run_round().unwrap() {
+            return (loss_count, summary);
         }
-        for member in &cluster.members {
-            member.engine.abort_epoch();
-            assert!(member.engine.run_round(&cluster).is_err());
-        }
-        cluster.exchange_copies();
-        cluster.remove_member(round % 4);
-        for expected_step in ["starting", "ranking", "ranking"] {
-            assert_eq!(get_step_name(&cluster), expected_step);
-            cluster.run_round().unwrap();
-        }
-        assert_ne!(get_step_name(&cluster), "ranking");
-        Some(cluster.finish_search().unwrap())
-    });
-    summaries.collect()
+    }
 }
 
 #[test]
 fn a_loss_within_a_ranked_level_fetches_the_ranks_from_their_backup() {
     let mut problem = cut_levels(create_viewed_problem(70));
     problem.tuning.checkpoint_interval_ms = Some(0);
-    let (expected, summaries) = (search_alone(&problem), lose_ranked_pieces(&problem));
-    assert!(summaries.len() > 1, "{} losses", summaries.len());
-    (summaries.iter()).for_each(|summary| assert_same_result(summary, &expected));
+    let (expected, (loss_count, summary)) = (search_alone(&problem), lose_ranked_pieces(&problem));
+    assert!(loss_count > 0);
+    assert_same_result(&summary, &expected);
     problem.hooks.enabled.push(Hook::HalveBackupRanks);
-    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-        let summaries = lose_ranked_pieces(&problem);
-        (summaries.iter()).for_each(|summary| assert_same_result(summary, &expected));
-    }));
+    let check = || assert_same_result(&lose_ranked_pieces(&problem).1, &expected);
+    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(check));
     assert!(result.is_err(), "the planted fault was not caught");
 }
 

@@ -175,8 +175,9 @@ impl Driver {
             }
             return Ok(Report::default());
         }
-        let is_save_due =
-            self.search.saves.is_due(step) || self.is_always_saving && step.may_save();
+        let is_save_due = self.search.saves.is_due(step)
+            || self.is_always_saving && step.may_save()
+            || matches!(step, RoundStep::Stop) && self.replication.is_leaving();
         if is_save_due {
             self.write_manifest(false);
         }
@@ -242,7 +243,10 @@ impl Driver {
             inventory.members[0].location = self.location;
             return;
         }
-        replication.follow_search(search);
+        // A member that learns within a stop that it leaves has not saved.
+        if !matches!(search.step, RoundStep::Stop) {
+            replication.follow_search(search);
+        }
         let is_timed = !self.compiled.problem.tuning.ignore_speeds;
         match search.step {
             RoundStep::Stop if is_timed => replication.wait_until_drained(),

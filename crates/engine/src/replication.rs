@@ -118,7 +118,7 @@ impl Replication {
         plan
     }
 
-    fn is_leaving(&self) -> bool {
+    pub fn is_leaving(&self) -> bool {
         (self.leaving_members.iter().flatten()).any(|&member| member == self.member)
     }
 

@@ -17,9 +17,7 @@ const MAX_EXCESS_PERCENTAGE: u64 = 12;
 /// Speed raises a member's share by at most this. Together with `MAX_EXCESS_PERCENTAGE`, the
 /// fullest member then stays within 1.25 times its share by capacity. A larger bonus turned the fast
 /// members into stragglers; see `journal/design/flat-scale-out.md`.
-pub const MAX_SPEED_BONUS: f64 = 1.1;
-/// A greater speed factor may be noise.
-pub const MAX_SLOW_FACTOR: f64 = 0.7;
+const MAX_SPEED_BONUS: f64 = 1.1;
 /// The members' speeds are known once the average one has explored for this long.
 const MIN_TIMED_MICROS: u64 = 60_000;
 /// Shards move for the speeds alone only once the slowest has explored for this long.
@@ -82,7 +80,7 @@ impl Balancer {
 
     /// Whether `member` is known to be slower than its capacity suggests. Some member never is.
     pub fn is_slow(&self, member: usize) -> bool {
-        (self.speed_factors.get(member)).is_some_and(|&factor| factor <= MAX_SLOW_FACTOR)
+        (self.speed_factors.get(member)).is_some_and(|&factor| factor < 0.99)
     }
 
     pub fn has_spare_member(&self) -> bool {

@@ -6,7 +6,7 @@ use fleetcheck_model::memory_shares;
 use serde::{Deserialize, Serialize};
 
 use super::Search;
-use super::balance::{MAX_SLOW_FACTOR, MAX_SPEED_BONUS, MIN_GROWTH_FOR_MOVES};
+use super::balance::MIN_GROWTH_FOR_MOVES;
 use super::forecast::estimate_growth;
 use super::load::Effort;
 use super::merge::Merge;
@@ -33,12 +33,15 @@ const MIN_WARMED_COUNT: u64 = 100_000;
 const WARMING_PIECE_COUNT: f64 = 2.0;
 /// Even a member with its full share waits for the others for this share of a piece.
 const MIN_IDLE_SHARE: f64 = 0.1;
-/// The speed of a member in one piece is noisy, so it has this weight in its speed factor.
+/// The speed of a member in one piece is noisy, so it has this weight in the estimate.
 const PIECE_WEIGHT: f64 = 0.12;
-/// The weight if the speed differs from the factor by over 1.5 times. With over 4 times, it replaces the factor.
-const CHANGE_WEIGHT: f64 = 0.4;
-/// The factor of a member that finishes too early to be timed grows by this, up to 1.
+/// The weight if the speed differs from the estimate by over 1.5 times. With over 4 times, it replaces the estimate.
+const CHANGE_WEIGHT: f64 = 0.3;
+/// The estimate for a member that finishes too early to be timed grows by this, up to 1.
 const IDLE_SPEED_GROWTH: f64 = 1.2;
+/// Speeds drift, and each move has to be loaded. So a member with the second share of the median speed has a full share
+/// of the work, and only one below the first has a share in proportion to its speed.
+const SLOW_SPEED_RANGE: (f64, f64) = (0.6, 0.88);
 /// Unless most members have expanded for this long, one stall looks like a slow member.
 const MIN_TIMED_MICROS: u64 = 50_000;
 
@@ -72,7 +75,8 @@ impl Merge for ShardReport {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MovePlanner {
-    is_active: bool,
+    /// The estimate of each member's share of the median speed.
+    speeds: Vec<f64>,
     /// The time that an even load would have saved since it last was even.
     lost_nanos: f64,
 }
@@ -80,46 +84,52 @@ pub struct MovePlanner {
 impl MovePlanner {
     /// Whether a commit of this epoch has timed the members.
     pub fn is_active(&self) -> bool {
-        self.is_active
+        !self.speeds.is_empty()
     }
 }
 
-/// Returns the speed `factors` after a piece with `efforts`. A factor estimates a member's share of the median speed.
-fn update_speed_factors(
-    factors: &[f64],
-    efforts: &[(u32, Effort)],
-    thread_counts: &[f64],
-) -> Vec<f64> {
-    let (mut factors, iterate_efforts) = (factors.to_vec(), || efforts.iter().map(|it| it.1));
+/// Updates the `estimates` of the members' shares of the median speed after a piece with `efforts`.
+fn update_speeds(estimates: &mut [f64], efforts: &[(u32, Effort)], thread_counts: &[f64]) {
+    let iterate_efforts = || efforts.iter().map(|it| it.1);
     let long_efforts = iterate_efforts().filter(|it| it.micros >= MIN_TIMED_MICROS);
     if 2 * long_efforts.count() <= efforts.len() {
-        return factors;
+        return;
     }
     let max_micros = iterate_efforts().map(|it| it.micros).max().unwrap_or(0);
     let max_count = iterate_efforts().map(|it| it.entry_count).max();
     let mut speeds = Vec::new();
     for &(member, effort) in efforts.iter().filter(|it| it.1.entry_count > 0) {
-        let (member, factor) = (member as usize, &mut factors[member as usize]);
+        let (member, estimate) = (member as usize, &mut estimates[member as usize]);
         // Fixed costs dominate the time of a member with few entries.
         if 4 * effort.micros > max_micros || Some(2 * effort.entry_count) > max_count {
             let thread_micros = effort.micros.max(1) as f64 * thread_counts[member];
             speeds.push((member, effort.entry_count as f64 / thread_micros));
         } else {
-            *factor = factor.max((*factor * IDLE_SPEED_GROWTH).min(1.0));
+            *estimate = estimate.max((*estimate * IDLE_SPEED_GROWTH).min(1.0));
         }
     }
     speeds.sort_by(|left, right| left.1.total_cmp(&right.1));
     let median = speeds.get(speeds.len() / 2).map_or(1.0, |it| it.1);
     for (member, speed) in speeds {
-        let (factor, share) = (&mut factors[member], speed / median);
-        let weight = match (share / *factor).max(*factor / share) {
+        let (estimate, share) = (&mut estimates[member], (speed / median).min(1.5));
+        let weight = match (share / *estimate).max(*estimate / share) {
             ..1.5 => PIECE_WEIGHT,
             ..4.0 => CHANGE_WEIGHT,
             _ => 1.0,
         };
-        *factor = (*factor + weight * (share - *factor)).min(MAX_SPEED_BONUS);
+        *estimate += weight * (share - *estimate);
     }
-    factors
+}
+
+/// Returns the factor by which a member's share of the median `speed` scales its share of the work.
+fn compute_speed_factor(speed: f64, is_memory_scarce: bool) -> f64 {
+    let (low, high) = SLOW_SPEED_RANGE;
+    match speed <= low {
+        true => speed,
+        // A small gain of speed is not worth the memory of the faster members.
+        false if is_memory_scarce => 1.0,
+        false => (low + (1.0 - low) * (speed - low) / (high - low)).min(1.0),
+    }
 }
 
 /// The work of each shard, and what each member should and does have.
@@ -241,9 +251,6 @@ impl Search {
             let targets = select_targets(self, &loads, &Vec::from_iter(0..shards.len()));
             self.moves.set_targets(targets);
         }
-        if !self.moves.is_empty() {
-            self.saves.set_due();
-        }
     }
 
     /// Plans the moves after a commit. Returns those of the `ready_shards` that should move now.
@@ -266,14 +273,13 @@ impl Search {
             || self.pieces.load.stored_bytes
                 > memory_shares::REBALANCING.compute_bytes(memory_limit);
         if !tuning.ignore_speeds {
-            self.move_planner.is_active = true;
-            let factors = &self.balancer.speed_factors;
-            let mut factors = update_speed_factors(factors, &report.efforts, &thread_counts);
-            // A small gain of speed is not worth the memory of the faster members.
-            (factors.iter_mut())
-                .filter(|factor| is_memory_scarce && **factor > MAX_SLOW_FACTOR)
-                .for_each(|factor| *factor = 1.0);
-            self.balancer.set_speed_factors(factors);
+            let speeds = &mut self.move_planner.speeds;
+            if speeds.is_empty() {
+                speeds.clone_from(&self.balancer.speed_factors);
+            }
+            update_speeds(speeds, &report.efforts, &thread_counts);
+            let factors = (speeds.iter()).map(|&it| compute_speed_factor(it, is_memory_scarce));
+            self.balancer.set_speed_factors(factors.collect());
         }
         let sizes = shards.iter().map(|shard| match is_memory_scarce {
             true => shard.entry_count as f64,
@@ -308,11 +314,11 @@ impl Search {
         let entry_count: u64 = shards.iter().map(|shard| shard.entry_count).sum();
         let warming_nanos =
             nanos_per_entry * entry_count as f64 / thread_counts.iter().sum::<f64>();
-        let is_due = !self.moves.is_empty()
-            || tuning.ignore_speeds
+        let is_plan_due = tuning.ignore_speeds
             || excess > URGENT_EXCESS
             || deficit > URGENT_DEFICIT
             || *lost_nanos > MOVE_NANOS + excess * warming_nanos;
+        let is_due = is_plan_due || !self.moves.is_empty();
         let is_nearly_finished =
             !is_memory_scarce && estimate_growth(&self.ledger) < MIN_GROWTH_FOR_MOVES;
         if is_nearly_finished || !is_due || excess < TOLERATED_EXCESS && deficit < TOLERATED_DEFICIT
@@ -320,11 +326,15 @@ impl Search {
             self.moves.set_targets(BTreeMap::new());
             return Vec::new();
         }
-        *lost_nanos = 0.0;
+        if is_plan_due {
+            *lost_nanos = 0.0;
+        }
         // A shard that is still cold loses nothing by moving again.
         let mut order = Vec::from_iter(0..shards.len());
         order.sort_by_key(|&shard| !shards[shard].is_warming);
         let mut targets = select_targets(self, &loads, &order);
+        // New targets would follow the noise of each piece, and the moves would never end.
+        targets.retain(|&shard, _| is_plan_due || self.moves.get_target(shard as usize).is_some());
         // The shards of the slowest member may be too large to move.
         let (next_excess, _) = loads.apply_moves(self, &targets).measure_imbalance();
         if excess - next_excess < TOLERATED_EXCESS / 2.0 && deficit < TOLERATED_DEFICIT {
@@ -378,29 +388,33 @@ impl Search {
 mod tests {
     use super::*;
 
-    /// Returns the factors after `piece_count` pieces, in which members of `speeds` have shares by their factors.
-    fn simulate_pieces(mut factors: Vec<f64>, speeds: &[f64], piece_count: usize) -> Vec<f64> {
+    /// Returns the estimates after `piece_count` pieces, in which members of `speeds` have shares by their estimates.
+    fn simulate_pieces(mut estimates: Vec<f64>, speeds: &[f64], piece_count: usize) -> Vec<f64> {
         let mut random = fastrand::Rng::with_seed(1);
         for _ in 0..piece_count {
-            let efforts = factors.iter().zip(speeds).map(|(factor, speed)| Effort {
+            let factors = estimates.iter().map(|&it| compute_speed_factor(it, false));
+            let efforts = factors.zip(speeds).map(|(factor, speed)| Effort {
                 entry_count: (1e6 * factor) as u64,
                 micros: (1e6 * factor / speed * (0.9 + 0.2 * random.f64())) as u64,
             });
             let efforts = Vec::from_iter((0..).zip(efforts));
-            factors = update_speed_factors(&factors, &efforts, &vec![1.0; speeds.len()]);
+            update_speeds(&mut estimates, &efforts, &vec![1.0; speeds.len()]);
         }
-        factors
+        estimates
     }
 
     #[test]
-    fn the_speed_factors_approach_the_speeds() {
-        let speeds = [1.0, 1.0, 0.8, 1.0, 0.5, 1.0, 0.1, 1.0];
-        assert!(simulate_pieces(vec![1.0; 8], &speeds, 1)[6] < 0.12);
-        let factors = simulate_pieces(vec![1.0; 8], &speeds, 20);
-        for (factor, speed) in factors.iter().zip(speeds) {
-            assert!((factor / speed - 1.0).abs() < 0.08, "{factors:?}");
+    fn shares_follow_lasting_differences_of_speed_but_not_noise() {
+        let speeds = [1.0, 0.75, 0.5, 0.1, 1.0, 1.0, 1.0, 1.0];
+        assert!(simulate_pieces(vec![1.0; 8], &speeds, 1)[3] < 0.12);
+        let estimates = simulate_pieces(vec![1.0; 8], &speeds, 30);
+        for (&estimate, speed) in estimates.iter().zip(speeds) {
+            let factor = compute_speed_factor(estimate, false);
+            let is_close = (0.9..1.2).contains(&(factor / speed));
+            assert!(factor == speed || is_close && speed < 1.0, "{estimates:?}");
         }
-        let recovered = simulate_pieces(factors, &[1.0; 8], 20);
-        assert!(recovered.iter().all(|&it| it > 0.9), "{recovered:?}");
+        let recovered = simulate_pieces(estimates, &[1.0; 8], 30);
+        let has_full_share = |&speed: &f64| compute_speed_factor(speed, false) == 1.0;
+        assert!(recovered.iter().all(has_full_share), "{recovered:?}");
     }
 }

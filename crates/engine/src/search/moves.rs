@@ -1,7 +1,7 @@
 //! Shards that change their owner without a transfer.
 //!
 //! The *target* of a move becomes a holder of the shard's chain, and catches up while the search goes on.
-//! Then all members save after a commit, and wait until the targets have those last runs. A shard whose
+//! Then the moving shards save after a commit, and all members wait until the targets have those last runs. A shard whose
 //! target is late stays with its owner, so a move never repeats a piece.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -173,11 +173,10 @@ pub struct SaveSchedule {
 }
 
 impl SaveSchedule {
-    /// Whether members save in a round with `step`.
+    /// Whether all shards save in a round with `step`.
     pub fn is_due(&self, step: &RoundStep) -> bool {
         step.may_save()
             && match step {
-                RoundStep::Move { .. } | RoundStep::Stop => true,
                 RoundStep::Level(step) if step.from > 0 => self.is_delta_due,
                 _ => self.is_due,
             }
@@ -201,7 +200,7 @@ impl SaveSchedule {
         (self.micros_since_loss.iter_mut()).for_each(|micros| *micros += busy_micros);
         if let Some(millis) = tuning.checkpoint_interval_ms {
             if self.unsaved_micros >= millis.saturating_mul(1000) {
-                self.set_due();
+                (self.is_due, self.is_delta_due) = (true, true);
             }
             return;
         }
@@ -222,10 +221,6 @@ impl SaveSchedule {
                 && self.unsaved_micros + piece_micros / 2 >= interval_micros
                 && 2 * u64::from(remaining_piece_count) * piece_micros >= interval_micros;
         }
-    }
-
-    pub fn set_due(&mut self) {
-        (self.is_due, self.is_delta_due) = (true, true);
     }
 
     pub fn record_new_sharding(&mut self) {

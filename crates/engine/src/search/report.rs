@@ -157,6 +157,8 @@ pub struct Estimates {
     pub micros_per_entry: Option<f64>,
     pub costs: Costs,
     pub may_steal: bool,
+    /// What the last save has written.
+    pub saved: Position,
     pub micros_since_loss: Option<u64>,
     /// The epoch was about to stop at a commit, so a missing owner is no loss.
     pub was_stopping: bool,

@@ -29,7 +29,7 @@ pub enum RoundStep {
     Commit {
         previous: LevelStep,
     },
-    /// Save, and wait until other members hold the chains of those that leave. After this round, every
+    /// The members that leave save, and wait until others hold their chains. After this round, every
     /// member has the last commit.
     Stop,
     /// The epoch has ended, and so many of the leaving members are drained.
@@ -54,7 +54,7 @@ pub enum RoundStep {
         width: Option<usize>,
     },
     MeasureShards(MeasureShardsStep),
-    /// Save, and report the moving shards whose targets have all runs. `previous` was the last piece.
+    /// Save the moving shards, and report those whose targets have all runs. `previous` was the last piece.
     Move {
         attempt: u32,
         previous: LevelStep,
@@ -132,16 +132,11 @@ impl RoundStep {
         ) || self.closes_next_level()
     }
 
-    /// Whether shards may append to their chains in the round, before its other work.
+    /// Whether all shards may append to their chains in the round, before its other work.
     pub fn may_save(&self) -> bool {
         matches!(
             self,
-            Self::Move { attempt: 0, .. }
-                | Self::Stop
-                | Self::Level(_)
-                | Self::Audit
-                | Self::Liveness(_)
-                | Self::FindPredecessor { .. }
+            Self::Level(_) | Self::Audit | Self::Liveness(_) | Self::FindPredecessor { .. }
         )
     }
 

@@ -96,7 +96,15 @@ pub fn run_step<S: StateSpace>(
             StepResult::Copies(list_copied_shards(destinations.shards, input, position))
         }
         RoundStep::Move { attempt, .. } => {
-            if *attempt > 0 && !space.get_compiled().problem.tuning.ignore_speeds {
+            if *attempt == 0 {
+                round.visit_shards(|state, shard| {
+                    let index = input.search.map.find_shard(shard.range.start);
+                    match input.search.moves.is_ready(index as u32) {
+                        true => shard.states.lock().save(&mut state.context),
+                        false => Ok(()),
+                    }
+                })?;
+            } else if !space.get_compiled().problem.tuning.ignore_speeds {
                 std::thread::sleep(COPY_POLLING_INTERVAL);
             }
             let mut indexes =

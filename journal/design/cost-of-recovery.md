@@ -57,4 +57,12 @@ that the fetch happens, and catches a planted backup with wrong ranks.
 I expected the noise of single pieces to cause the waiting, and sketched members that run ahead into the next piece. The timeline refuted that. Summed over the run, the slowest member of each *piece* took 70.3 s, that of each *level* 68.1 s, the slowest
 of the *run* 64.4 s, and the mean 58.3 s. So running ahead could gain 3%. The drift of the keys' shares costs 5%, and members that are slower throughout 9%.
 
-The planner treated every member above 65% of the median speed as equally fast. Now each has a smoothed speed factor. It also measures how long loading takes, discounts an excess that thieves absorb, and drops a plan that does not relieve the slowest member.
+The planner treated every member above 65% of the median speed as equally fast. Now each has a smoothed estimate of its speed. It also measures how long loading takes, discounts an excess that thieves absorb, and drops a plan that does not relieve the slowest member.
+
+My first version gave each member a share in proportion to that estimate. On virtual cores, whose speed depends on what their sibling does, that followed the noise: under a wipe every 10 s, 67 rounds of moves for 103 pieces, and no less waiting without faults (the slowest
+member of a piece still took 1.24 to 1.28 times the mean). Each move also made *all* members write a delta. Three changes followed. A member within 12% of the median has a full share. A series of moves gets no new targets until the excess has again cost as much as they will. And a move or a stop saves only the shards that move or leave.
+
+## Large clusters
+
+With 128 workers as processes, the only cost of an epoch that grew with the members and was large were the agreed parts: 620 KB for Neon, and up to 2.6 MB. Each member sent them to its 22 neighbors in every inventory, and decoded and encoded each copy that it got.
+The inventory now has their digest, and one further round sends them to the members that lack them, each from another sender. The receiver checks the digest.

@@ -13,12 +13,16 @@ use bytemuck::zeroed_slice_box;
 use parking_lot::Mutex;
 
 use crate::hash::{add_linear_hashes, compute_linear_hash};
-use crate::processor::prefetch_element;
+use crate::processor::{prefetch_element, run_vectorized};
 use crate::specialize_constant;
 
 /// Up to this capacity, a table has 8 slots per entry instead of 2, which avoids most collisions.
 const MAX_SPARSE_CAPACITY: usize = 1 << 14;
 const INITIAL_CAPACITY: usize = 16;
+/// A table stores at least this many words per value, if a value has them.
+const MIN_STORED_LENGTH: usize = 4;
+/// From this many entries on, a longer value halves the number of unstored words, so that few copies follow.
+const MIN_LARGE_ENTRY_COUNT: u32 = 1 << 20;
 
 pub struct Dictionary {
     /// A value is the bits under `masks` of the words of a state from `first_word`.
@@ -34,8 +38,10 @@ pub struct Dictionary {
 struct Table {
     /// 0 if empty. Otherwise the id under `id_mask`, and hash bits above it.
     slots: Box<[AtomicU32]>,
-    /// By id. Id 0 is unused.
+    /// By id, `length` words. Id 0 is unused.
     values: Box<[AtomicU64]>,
+    /// The later words of every value are 0, and are not stored. The overflow area of a TLA+ state is mostly unused.
+    length: usize,
     linear_hashes: Box<[AtomicU64]>,
     /// The capacity minus 1.
     id_mask: u32,
@@ -80,6 +86,7 @@ impl Table {
         Self {
             slots: zeroed_slice_box(slot_count),
             values: zeroed_slice_box(capacity * length),
+            length,
             linear_hashes: zeroed_slice_box(capacity),
             id_mask: u32::try_from(capacity - 1).expect("a dictionary has at most 2^32 entries"),
             slot_shift: 64 - slot_count.ilog2(),
@@ -126,6 +133,26 @@ impl Table {
                 next_id
             })
     }
+
+    /// Returns a copy of the `entry_count` entries with `length` words per value, and with room for another.
+    fn grow_table(&self, entry_count: u32, length: usize) -> Self {
+        let capacity = (self.id_mask as usize + 1) << u32::from(entry_count == self.id_mask);
+        let table = Self::new(capacity, length);
+        for id in 1..=entry_count {
+            let words = self.get_value(id as usize, self.length);
+            let value = (0..length).map(|index| words.get(index).map_or(0, |it| it.load(Relaxed)));
+            table.insert_value(self.linear_hashes[id as usize].load(Relaxed), value, id);
+        }
+        table
+    }
+}
+
+/// Returns the table of an empty dictionary whose values have `word_count` words.
+fn create_first_table(word_count: usize) -> Arc<Table> {
+    Arc::new(Table::new(
+        INITIAL_CAPACITY,
+        word_count.min(MIN_STORED_LENGTH),
+    ))
 }
 
 impl Dictionary {
@@ -133,7 +160,7 @@ impl Dictionary {
         Self {
             word_keys: word_keys[first_word..][..masks.len()].into(),
             first_word,
-            table: ArcSwap::from_pointee(Table::new(INITIAL_CAPACITY, masks.len())),
+            table: ArcSwap::new(create_first_table(masks.len())),
             masks: masks.into(),
             entry_count: AtomicUsize::new(0),
             insertion_lock: Mutex::new(()),
@@ -147,36 +174,33 @@ impl Dictionary {
 
     /// Frees all entries. No thread may use the dictionary meanwhile, or one of its ids afterwards.
     pub fn clear_entries(&self) {
-        (self.table).store(Arc::new(Table::new(INITIAL_CAPACITY, self.masks.len())));
+        (self.table).store(create_first_table(self.masks.len()));
         self.entry_count.store(0, Relaxed);
     }
 
     pub fn get_used_bytes(&self) -> usize {
-        size_of_val(&*self.table.load().slots)
-            + (8 + size_of_val(&*self.masks)) * self.get_entry_count()
+        let table = self.table.load();
+        size_of_val(&*table.slots) + 8 * (1 + table.length) * self.get_entry_count()
     }
 
-    /// `LENGTH` is the number of masks, or 0 if it is not known at compile time.
+    /// Returns the first `length` words of the value in `state`.
     #[inline(always)]
-    fn get_masks<const LENGTH: usize>(&self) -> &[u64] {
-        if LENGTH == 0 {
-            &self.masks
-        } else {
-            &self.masks[..LENGTH]
-        }
+    fn get_value(&self, state: &[u64], length: usize) -> impl Value {
+        let (words, masks) = (&state[self.first_word..][..length], &self.masks[..length]);
+        (0..length).map(|index| words[index] & masks[index])
     }
 
-    #[inline(always)]
-    fn get_value<const LENGTH: usize>(&self, state: &[u64]) -> impl Value {
-        let masks = self.get_masks::<LENGTH>();
-        let words = &state[self.first_word..][..masks.len()];
-        (0..masks.len()).map(|index| words[index] & masks[index])
+    /// Returns the number of words of the value in `state` up to its last one that is not 0, or `min_length` if that is more.
+    fn measure_value(&self, state: &[u64], min_length: usize) -> usize {
+        let words = &state[self.first_word..][..self.masks.len()];
+        let mut indexes = min_length..words.len();
+        (indexes.rfind(|&index| words[index] & self.masks[index] != 0))
+            .map_or(min_length, |index| index + 1)
     }
 
     #[inline(always)]
-    fn hash_value<const LENGTH: usize>(&self, state: &[u64]) -> u64 {
-        let keys = &self.word_keys[..self.get_masks::<LENGTH>().len()];
-        compute_linear_hash(self.get_value::<LENGTH>(state).zip(keys.iter().copied()))
+    fn hash_value(&self, state: &[u64], length: usize) -> u64 {
+        compute_linear_hash((self.get_value(state, length)).zip(self.word_keys.iter().copied()))
     }
 
     /// Adds the linear hash of the value of each id to `totals`.
@@ -189,9 +213,10 @@ impl Dictionary {
 
     /// Appends the words of the value of each of `ids` to `values`, from the last to the first.
     pub fn append_reversed_values(&self, ids: &[u32], values: &mut Vec<u64>) {
-        let (table, length) = (self.table.load(), self.masks.len());
+        let table = self.table.load();
         for &id in ids {
-            let words = &table.values[id as usize * length..][..length];
+            let words = table.get_value(id as usize, table.length);
+            values.resize(values.len() + self.masks.len() - table.length, 0);
             values.extend(words.iter().rev().map(|word| word.load(Relaxed)));
         }
     }
@@ -220,31 +245,65 @@ impl Dictionary {
         totals: &mut [u64],
         scratch: &mut DictionaryScratch,
     ) {
-        specialize_constant!(self.masks.len(), LENGTH in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 => {
-            self.find_values::<LENGTH>(states, word_count, totals, scratch)
+        let table = self.table.load();
+        specialize_constant!(table.length, LENGTH in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 => {
+            self.find_values::<LENGTH>(&table, states, word_count, totals, scratch)
         });
+        if table.length < self.masks.len() {
+            self.add_long_values(table.length, states, word_count, totals, scratch);
+        }
         for &row in &scratch.missed_rows {
             scratch.ids[row as usize] = 0;
         }
     }
 
-    /// Each pass prefetches for the next, and the first three branch only for a rare miss.
+    /// Completes [`Self::find_values`] in a table of `length` words per value: each longer value is a miss, and the rest of
+    /// its hash is added to `totals`.
     #[inline(never)]
-    fn find_values<const LENGTH: usize>(
+    fn add_long_values(
         &self,
+        length: usize,
         states: &[u64],
         word_count: usize,
         totals: &mut [u64],
         scratch: &mut DictionaryScratch,
     ) {
-        let table = self.table.load();
+        let (masks, keys) = (&self.masks[length..], &self.word_keys[length..]);
+        let states = states.chunks_exact(word_count).zip(totals).zip(0..);
+        run_vectorized(
+            #[inline(always)]
+            || {
+                for ((state, total), row) in states {
+                    let words = state[self.first_word + length..].iter().zip(masks);
+                    let words = words.map(|(word, mask)| word & mask);
+                    if words.clone().fold(0, |bits, word| bits | word) != 0 {
+                        let hash = compute_linear_hash(words.zip(keys.iter().copied()));
+                        *total = add_linear_hashes(*total, hash);
+                        scratch.missed_rows.push(row);
+                    }
+                }
+            },
+        );
+    }
+
+    /// Looks up the first `table.length` words of each value, which is `LENGTH` unless that is 0. Each pass prefetches for
+    /// the next, and the first three branch only for a rare miss.
+    #[inline(never)]
+    fn find_values<const LENGTH: usize>(
+        &self,
+        table: &Table,
+        states: &[u64],
+        word_count: usize,
+        totals: &mut [u64],
+        scratch: &mut DictionaryScratch,
+    ) {
         let (slots, values) = (&*table.slots, &*table.values);
         let (id_mask, slot_shift) = (table.id_mask, table.slot_shift);
         // Copies stay in registers, whereas every store could change what `self` points to.
         let [mask_copy, key_copy] = [&self.masks, &self.word_keys]
             .map(|words| std::array::from_fn::<_, LENGTH, _>(|index| words[index]));
         let (masks, keys) = match LENGTH {
-            0 => (&*self.masks, &*self.word_keys),
+            0 => (&self.masks[..table.length], &*self.word_keys),
             _ => (&mask_copy[..], &key_copy[..]),
         };
         let (first, length, slot_mask) = (self.first_word, masks.len(), slots.len() - 1);
@@ -294,7 +353,7 @@ impl Dictionary {
         missed_rows.truncate(missed_count);
         missed_rows.retain(|&row| {
             let row = row as usize;
-            let value = self.get_value::<LENGTH>(&states[row * word_count..]);
+            let value = self.get_value(&states[row * word_count..], length);
             table
                 .find_value(hashes[row], value)
                 .map(|id| ids[row] = id)
@@ -311,32 +370,23 @@ impl Dictionary {
         let _lock = self.insertion_lock.lock();
         let (mut table, mut entry_count) = (self.table.load(), self.get_entry_count() as u32);
         for row in scratch.missed_rows.iter().map(|&row| row as usize) {
-            if entry_count == table.id_mask {
-                self.table.store(Arc::new(self.grow_table(&table)));
+            let state = &states[row * word_count..];
+            let mut length = self.measure_value(state, table.length);
+            if length > table.length && entry_count >= MIN_LARGE_ENTRY_COUNT {
+                length = length.midpoint(self.masks.len());
+            }
+            if entry_count == table.id_mask || length > table.length {
+                (self.table).store(Arc::new(table.grow_table(entry_count, length)));
                 table = self.table.load();
             }
-            let state = &states[row * word_count..];
             scratch.ids[row] = table.insert_value(
-                self.hash_value::<0>(state),
-                self.get_value::<0>(state),
+                self.hash_value(state, length),
+                self.get_value(state, length),
                 entry_count + 1,
             );
             entry_count = entry_count.max(scratch.ids[row]);
         }
         self.entry_count.store(entry_count as usize, Relaxed);
-    }
-
-    fn grow_table(&self, full: &Table) -> Table {
-        let length = self.masks.len();
-        let table = Table::new(2 * (full.id_mask as usize + 1), length);
-        for id in 1..=full.id_mask {
-            let value = full
-                .get_value(id as usize, length)
-                .iter()
-                .map(|word| word.load(Relaxed));
-            table.insert_value(full.linear_hashes[id as usize].load(Relaxed), value, id);
-        }
-        table
     }
 
     /// Writes the value of each id into its state.
@@ -347,8 +397,14 @@ impl Dictionary {
         word_count: usize,
     ) {
         let table = self.table.load();
-        specialize_constant!(self.masks.len(), LENGTH in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 => {
-            let masks = self.get_masks::<LENGTH>();
+        if let masks @ [_, ..] = &self.masks[table.length..] {
+            for (_, state) in ids.clone().zip(states.chunks_exact_mut(word_count)) {
+                let words = state[self.first_word + table.length..].iter_mut();
+                words.zip(masks).for_each(|(word, mask)| *word &= !mask);
+            }
+        }
+        specialize_constant!(table.length, LENGTH in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 => {
+            let masks = &self.masks[..if LENGTH == 0 { table.length } else { LENGTH }];
             for id in ids.clone() {
                 prefetch_element(&table.values, id as usize * masks.len());
                 prefetch_element(&table.values, (id as usize + 1) * masks.len() - 1);

@@ -48,12 +48,14 @@ fn compute_shifts<const COUNT: usize>(headers: &[ColumnHeader]) -> [u32; COUNT] 
     })
 }
 
-fn append_headers<const COUNT: usize>(rows: Rows<&[u64]>, first: usize, words: &mut Vec<u64>) {
-    let (mut common, mut used) = ([u64::MAX; COUNT], [0; COUNT]);
-    for row in rows.words.chunks_exact(rows.stride) {
-        for (column, value) in row[first..first + COUNT].iter().enumerate() {
-            common[column] &= value;
-            used[column] |= value;
+/// `STRIDE` is that of `rows`, or 0. It reads the rows once, because wide ones may exceed the cache.
+fn append_headers<const STRIDE: usize>(rows: Rows<&[u64]>, words: &mut Vec<u64>) {
+    let stride = if STRIDE == 0 { rows.stride } else { STRIDE };
+    let (mut common, mut used) = (vec![u64::MAX; stride], vec![0; stride]);
+    for row in rows.words.chunks_exact(stride) {
+        for ((common, used), value) in common.iter_mut().zip(&mut used).zip(row) {
+            *common &= value;
+            *used |= value;
         }
     }
     for (common, used) in common.into_iter().zip(used) {
@@ -64,18 +66,16 @@ fn append_headers<const COUNT: usize>(rows: Rows<&[u64]>, first: usize, words: &
 /// Returns `prefix` followed by the packed `rows`.
 pub fn pack_rows(prefix: &[u64], rows: Rows<&[u64]>) -> Box<[u64]> {
     let (row_count, mut headers) = (rows.get_row_count(), Vec::with_capacity(2 * rows.stride));
-    for first in (0..rows.stride).step_by(4) {
-        specialize_constant!((rows.stride - first).min(4), COUNT in 1 | 2 | 3 | 4 => {
-            append_headers::<COUNT>(rows, first, &mut headers)
-        });
-    }
+    specialize_constant!(rows.stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 => {
+        append_headers::<STRIDE>(rows, &mut headers)
+    });
     let start = prefix.len() + 1 + headers.len();
     let length = start + count_data_words(headers.as_chunks().0, row_count);
     let mut words = Vec::with_capacity(length);
     words.extend(prefix.iter().chain(&[row_count as u64]).chain(&headers));
     words.resize(length, 0);
     let mut bytes: &mut [u8] = cast_slice_mut(&mut words[start..]);
-    for (first, headers, row_bytes) in list_lanes(headers.as_chunks().0) {
+    for (first, headers, row_bytes) in list_lanes(headers.as_chunks().0).filter(|lane| lane.2 > 0) {
         specialize_constant!(headers.len(), COUNT in 1 | 2 | 3 | 4 | 5 | 6 => {
             let shifts = compute_shifts::<COUNT>(headers);
             let common: [u64; COUNT] = std::array::from_fn(|column| headers[column][0]);
@@ -108,7 +108,8 @@ pub fn unpack_rows(packed: &[u64], stride: usize, range: Range<usize>, rows: &mu
     rows.resize(start + range.len() * stride, 0);
     let (headers, data) = packed[1..].split_at(2 * stride);
     let mut bytes: &[u8] = cast_slice(data);
-    for (first, headers, row_bytes) in list_lanes(headers.as_chunks().0) {
+    let lanes = list_lanes(headers.as_chunks().0);
+    for (first, headers, row_bytes) in lanes.filter(|lane| lane.1.iter().any(|&it| it != [0, 0])) {
         specialize_constant!(headers.len(), COUNT in 1 | 2 | 3 | 4 | 5 | 6 => {
             let shifts = compute_shifts::<COUNT>(headers);
             let columns: [_; COUNT] = std::array::from_fn(|column| {

@@ -327,6 +327,30 @@ fn threads_agree_on_keys_whose_hashes_and_checksums_are_those_of_the_states() {
 }
 
 #[test]
+fn values_keep_their_keys_while_later_ones_use_more_words() {
+    let (mut random, word_count) = (Rng::with_seed(0), 24);
+    let draw_state = |index: usize| {
+        let used_count = random.usize(..=2 + index / 200);
+        let words = (0..word_count).map(|word| random.u64(..2) * u64::from(word < used_count));
+        Vec::from_iter(words.map(|bit| bit << (index % 2 * 63)))
+    };
+    let states = Vec::from_iter((0..4600).flat_map(draw_state));
+    let raw = Codec::new(&[], word_count);
+    let codec = raw.derive_codec(&[5..64 * word_count - 5, 64 * word_count - 5..64 * word_count]);
+    let results = std::thread::scope(|scope| {
+        [(); 4]
+            .map(|()| scope.spawn(|| encode_states(&codec, &states)))
+            .map(|thread| thread.join().unwrap())
+    });
+    let (keys, hashes) = encode_states(&codec, &states);
+    assert!(results.iter().all(|it| it.0 == keys && it.1 == hashes));
+    let mut decoded = vec![u64::MAX; states.len()];
+    let keys = Rows::new(&keys[..], codec.get_column_count());
+    codec.decode_keys(keys, Rows::new(&mut decoded, word_count));
+    assert!(decoded == states && hashes == encode_states(&raw, &states).1);
+}
+
+#[test]
 fn only_recurring_parts_are_interned_and_only_within_the_budget() {
     for (value_count, max_bytes, is_interned) in [
         (20, 1 << 30, true),

@@ -192,6 +192,8 @@ pub struct LowerRequest {
     pub rejected_scalarsets: BTreeMap<String, String>,
     /// The last result of [`Encoding::widen_layout`] in this run.
     pub layout_hint: Option<String>,
+    /// No search or walk of the run expands a state at this depth.
+    pub max_depth: Option<u32>,
 }
 
 /// A model in the form that the engine searches. The `declaration` of each instance in it indexes

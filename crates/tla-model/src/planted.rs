@@ -51,6 +51,24 @@ pub enum PlantedFault {
     UnmergedElement,
     /// A filter over a set collects nothing.
     UncollectedElement,
+    /// What a probe has assumed stays known after it.
+    LeakedProbe,
+    /// A probe that makes its condition true counts as empty.
+    IgnoredProbeHit,
+    /// A part that is read before a fork gets a sampled value instead of its own.
+    MisreadHoistedPart,
+    /// The difference of a small and a large set is their intersection.
+    InvertedRestriction,
+    /// A constructor that changes the listed keys of a bag skips the first of them.
+    SkippedListedKey,
+    /// The length of a sequence omits the items that were appended without a read.
+    UncountedAppend,
+    /// A slot whose samples are sequences accepts any value.
+    UncheckedSequence,
+    /// The value that a view derives from the invariants omits the last conjunct that reads a hidden variable.
+    DroppedHiddenConjunct,
+    /// Two edits of a bag count as equal if the second has all changes of the first.
+    UncomparedEdits,
 }
 
 #[cfg(feature = "planted-faults")]

@@ -56,6 +56,7 @@ pub fn compile_model(
             true => spec.adjustments.set_layout_hint.clone(),
             false => spec.adjustments.layout_hint.clone(),
         },
+        max_depth: spec.options.max_depth,
         ..LowerRequest::default()
     };
     let mut compiled = loop {

@@ -165,6 +165,7 @@ impl SourceModel for TlaSource {
             uses_symmetry: request.uses_symmetry,
             is_for_sets: request.is_for_sets,
             layout_hint: request.layout_hint.clone().unwrap_or_default(),
+            max_depth: request.max_depth,
             warmup_row_count: WARMUP_ROW_COUNT,
             skips_overflow_search: !request.is_for_sets,
             sample_cache: self.sample_cache.clone(),

@@ -122,7 +122,7 @@ pub fn remove_scopes(mut code: &Code) -> &Code {
     code
 }
 
-fn may_read_register(code: &Code, register: Register) -> bool {
+pub fn may_read_register(code: &Code, register: Register) -> bool {
     fn visit(code: &Code, register: Register, visited: &mut rustc_hash::FxHashSet<usize>) -> bool {
         code.facts.least_register <= register
             && visited.insert(std::ptr::from_ref(&**code).addr())

@@ -14,6 +14,7 @@ use super::branches::{confirm, run_action_branches, run_branch, run_branches, te
 use super::calls::{call_action, run_in_registers};
 use super::guards::{GuardMode, evaluate_guard};
 use super::mistakes::Mistake;
+use super::probes::hoist_reads;
 use super::universal::Universal;
 use super::validation::evaluate_validated;
 use crate::code::{Code, Node, NodeKind};
@@ -72,6 +73,7 @@ pub fn record_step(
     first_variable: usize,
     values: &[Value],
 ) -> Fallible<()> {
+    evaluator.reader.recorder.refuse_speculation()?;
     let layout = Arc::clone(&evaluator.reader.inputs.codec.layout);
     evaluator.step.clear();
     let assignments = layout.roots[first_variable..].iter().zip(values);
@@ -400,16 +402,11 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
         NodeKind::Binder(Binder::Exists, bounds, body) => {
             let register = &bounds[0].0;
             let set = evaluate_first_bound(evaluator, bounds)?;
-            return run_action_branches(
-                evaluator,
-                set,
-                rest.is_exhaustive,
-                &mut |evaluator, element| {
-                    evaluator.bind_register(*register, element, |evaluator| {
-                        run_action(evaluator, body, rest)
-                    })
-                },
-            );
+            let branch = &mut |evaluator: &mut Evaluator, element| {
+                evaluator.bind_register(*register, element, |it| run_action(it, body, rest))
+            };
+            hoist_reads(evaluator, *register, set, branch)?;
+            return run_action_branches(evaluator, set, rest.is_exhaustive, branch);
         }
         NodeKind::Binder(Binder::Forall, bounds, body) => {
             let mut universal = Universal::evaluate_bounds(evaluator, bounds, body)?;

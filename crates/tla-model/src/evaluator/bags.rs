@@ -8,9 +8,10 @@ use fleetcheck_tla::{Binder, Builtin};
 use super::Evaluator;
 use super::binders::{Bounds, apply_operator, is_candidate};
 use super::branches::{collect_elements, record_hits, run_branches, test_nested};
+use super::set_operators::MAX_TESTED_ELEMENT_COUNT;
 use super::speculation::Optimization;
 use crate::code::nodes::remove_caches;
-use crate::code::order_sites::get_site_register;
+use crate::code::order_sites::{get_site_register, may_read_register};
 use crate::code::{BagOperator, Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, require};
 use crate::layout::get_keys;
@@ -20,8 +21,9 @@ use crate::lazy::projection::{self, add_edit, find_item, remove_key};
 use crate::memo::ElementList;
 use crate::planted::PlantedFault;
 use crate::value::Value;
+use crate::value::sets::create_singleton;
 
-/// Runs `shortcut`, whose evaluation errors are left to the definition.
+/// Runs `shortcut` if the layout has bags.
 fn attempt_shortcut<T>(
     evaluator: &mut Evaluator,
     shortcut: impl FnOnce(&mut Evaluator) -> Fallible<Option<T>>,
@@ -29,10 +31,7 @@ fn attempt_shortcut<T>(
     if !evaluator.reader.get_layout().has_bags {
         return Ok(None);
     }
-    match evaluator.attempt_evaluation(shortcut) {
-        Err(fault) if evaluator.is_recoverable(fault) => Ok(None),
-        result => result,
-    }
+    evaluator.attempt_shortcut(shortcut)
 }
 
 /// The last of `operands` is the definition of `operator`.
@@ -157,6 +156,11 @@ pub(super) fn construct_bag(
         let other_keys = match source {
             Some(_) if PlantedFault::IgnoredSourceEdits.is_planted() => Entries::new(),
             Some(source) => bags::list_edits(&evaluator.reader, source),
+            None if filter.is_none()
+                && let Some(entries) = list_changed_keys(evaluator, shape, register, body)? =>
+            {
+                entries
+            }
             None => {
                 let is_changed = |evaluator: &mut Evaluator, key| {
                     Ok(edits.iter().all(|edit| edit.0 != key)
@@ -182,6 +186,50 @@ pub(super) fn construct_bag(
             };
         }
         Ok(Some(result))
+    })
+}
+
+/// If `body` is `IF register \in S THEN e ELSE bag[register]`, or has `register = k` as its condition, where `bag` is derived
+/// from the part `shape`, returns the only keys for which it may differ from that part. Their items are arbitrary.
+fn list_changed_keys(
+    evaluator: &mut Evaluator,
+    shape: usize,
+    register: Register,
+    body: &Node,
+) -> Fallible<Option<Entries>> {
+    let NodeKind::Builtin(Builtin::If, operands) = &body.kind else {
+        return Ok(None);
+    };
+    let NodeKind::Builtin(relation @ (Builtin::In | Builtin::Equal), compared) = &operands[0].kind
+    else {
+        return Ok(None);
+    };
+    let is_key = |code: &Code| matches!(code.kind, NodeKind::Local(it) if it == register);
+    let listed = match &compared[..] {
+        [left, right] if is_key(left) => right,
+        [left, right] if is_key(right) && *relation == Builtin::Equal => left,
+        _ => return Ok(None),
+    };
+    if listed.is_symbolic || may_read_register(listed, register) {
+        return Ok(None);
+    }
+    let list_keys = |evaluator: &mut Evaluator| {
+        let source = find_copied_bag(evaluator, register, &operands[2])?;
+        let source = source.filter(|&it| bags::find_bag(&evaluator.reader, it) == Some(shape));
+        let mut entries = bags::list_edits(&evaluator.reader, source.ok_or(Fault::Evaluation)?);
+        let mut keys = evaluator.evaluate(listed)?;
+        if *relation == Builtin::Equal {
+            keys = create_singleton(evaluator.get_store(), keys);
+        }
+        require(evaluator.count_elements(keys) <= MAX_TESTED_ELEMENT_COUNT)?;
+        let keys = evaluator.get_store().get_elements(keys)?.iter();
+        let keys = keys.skip(PlantedFault::SkippedListedKey.is_planted().into());
+        entries.extend(keys.map(|&key| (key, Value::TRUE)));
+        Ok(entries)
+    };
+    // The definition evaluates neither operand if the domain is empty.
+    evaluator.attempt_shortcut(|it| {
+        (it.run_speculation(Optimization::AbsentValues, list_keys)).transpose()
     })
 }
 

@@ -32,9 +32,9 @@ pub(super) fn is_candidate(
     element: Value,
     test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
 ) -> Fallible<bool> {
-    evaluator.reader.recorder.is_speculating = true;
+    let was_speculating = std::mem::replace(&mut evaluator.reader.recorder.is_speculating, true);
     let result = evaluator.run_speculation(Optimization::AbsentValues, |it| test(it, element));
-    evaluator.reader.recorder.is_speculating = false;
+    evaluator.reader.recorder.is_speculating = was_speculating;
     match result {
         Some(Err(Fault::Stopped)) => Err(Fault::Stopped),
         _ => Ok(result != Some(Ok(false))),

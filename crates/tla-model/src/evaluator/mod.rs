@@ -16,6 +16,7 @@ mod membership;
 mod mistakes;
 mod paths;
 pub mod predicates;
+mod probes;
 mod set_operators;
 mod speculation;
 mod summaries;
@@ -79,6 +80,7 @@ pub struct Evaluator {
     /// Those whose placeholders may be in `primed`.
     factored_assignments: Vec<assignments::FactoredAssignment>,
     shared_expressions: assignments::SharedExpressions,
+    probes: probes::ProbeState,
     step: StepBuilder,
     /// The innermost nested condition, which is not recorded, is true.
     has_hit: bool,
@@ -125,6 +127,7 @@ impl Evaluator {
             calls: calls::Calls::default(),
             factored_assignments: Vec::new(),
             shared_expressions: Default::default(),
+            probes: probes::ProbeState::default(),
             step: StepBuilder::default(),
             has_hit: false,
             is_aborted: false,
@@ -155,6 +158,7 @@ impl Evaluator {
             + self.reader.inputs.count_summary_bytes()
             + self.reader.recorder.forest.count_bytes()
             + self.calls.count_bytes()
+            + self.probes.count_bytes()
     }
 
     /// Replaces the evaluator by `base`, an earlier copy of it, which frees the values of all later
@@ -301,6 +305,18 @@ impl Evaluator {
             Err(_) => stack.truncate(stack_length),
         }
         result
+    }
+
+    /// Runs `shortcut`. After an evaluation error it returns `None`, and the caller evaluates the definition of its operator.
+    #[inline]
+    fn attempt_shortcut<T>(
+        &mut self,
+        shortcut: impl FnOnce(&mut Self) -> Fallible<Option<T>>,
+    ) -> Fallible<Option<T>> {
+        match self.attempt_evaluation(shortcut) {
+            Err(fault) if self.is_recoverable(fault) => Ok(None),
+            result => result,
+        }
     }
 
     /// Whether an evaluation that failed with `fault` may be replaced by one that needs less.

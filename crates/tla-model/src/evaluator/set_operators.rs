@@ -2,6 +2,7 @@
 
 use fleetcheck_tla::Builtin;
 
+use super::branches::is_large_set;
 use super::membership::{open_element, test_validated};
 use super::validation::validate_set;
 use super::{Evaluator, bags, binders};
@@ -10,7 +11,11 @@ use crate::code::{Code, Node, NodeKind};
 use crate::fault::{Fallible, Fault};
 use crate::lazy::cells::{Cells, find_cells};
 use crate::lazy::{self, StateReader};
+use crate::planted::PlantedFault;
 use crate::value::{Kind, Value, sets};
+
+/// A set with at most this many elements is intersected with a large one by tests of membership.
+pub(super) const MAX_TESTED_ELEMENT_COUNT: u64 = 16;
 
 pub(super) fn test_finiteness(evaluator: &mut Evaluator, set: &Node) -> Fallible<bool> {
     validate_set(evaluator, set)?;
@@ -111,6 +116,15 @@ pub(super) fn combine_sets(
         });
     }
     let mut right = evaluator.evaluate_lazily(right)?;
+    let (small, large) = match builtin == Builtin::Intersection && left.is_lazy() {
+        true => (right, left),
+        false => (left, right),
+    };
+    if builtin != Builtin::Union
+        && let Some(result) = restrict_by_membership(evaluator, builtin, small, large)?
+    {
+        return Ok(result);
+    }
     if builtin != Builtin::Difference
         && left_part.is_none()
         && find_cells(&evaluator.reader, left).is_none()
@@ -139,6 +153,39 @@ pub(super) fn combine_sets(
         return Ok(result);
     }
     combine_values(reader, builtin, left, right)
+}
+
+/// Returns the intersection or the difference of the sets `small` and `large`, and reads only the elements of `small` in `large`.
+/// Returns `None` unless `large` is an unread set with many flags or the domain of a bag, and after an error.
+fn restrict_by_membership(
+    evaluator: &mut Evaluator,
+    builtin: Builtin,
+    small: Value,
+    large: Value,
+) -> Fallible<Option<Value>> {
+    let reader = &evaluator.reader;
+    if small.is_lazy()
+        || !(is_large_set(reader, large) || lazy::bags::find_key_bag(reader, large).is_some())
+        || evaluator.count_elements(small) > MAX_TESTED_ELEMENT_COUNT
+    {
+        return Ok(None);
+    }
+    evaluator.attempt_shortcut(|evaluator| {
+        evaluator.get_store().get_elements(small)?;
+        let is_kept =
+            (builtin == Builtin::Intersection) || PlantedFault::InvertedRestriction.is_planted();
+        let (reader, mut elements) = (&mut evaluator.reader, Vec::new());
+        for element in reader.get_store().get_items(small).to_vec() {
+            if lazy::sets::test_membership(reader, element, large)? == is_kept {
+                elements.push(element);
+            }
+        }
+        let store = reader.get_store();
+        store.stack.extend(&elements);
+        Ok(Some(
+            store.finish_sorted_set(store.stack.len() - elements.len()),
+        ))
+    })
 }
 
 /// Returns `None` unless each element of the lazy set `operand` has one of `cells`.

@@ -9,6 +9,8 @@ use crate::fault::{Fallible, Fault, MAX_CALL_DEPTH};
 
 /// The budget of one speculation, in evaluated nodes and enumerated elements.
 const MAX_SPECULATION_WORK: u64 = 1 << 20;
+/// The same for a [probe](super::probes).
+const MAX_PROBE_WORK: u64 = 1 << 10;
 /// The calls that may be active in a bounded evaluation.
 const MAX_BOUNDED_CALL_DEPTH: usize = 1 << 10;
 
@@ -120,6 +122,27 @@ impl Evaluator {
             budget.step_limit = 0;
         }
         Err(Fault::Stopped)
+    }
+
+    /// Returns false in an evaluation whose own budget must pay for all of its work.
+    pub(super) fn may_probe(&self) -> bool {
+        (self.budget)
+            .is_none_or(|it| it.purpose == BudgetPurpose::Optimization && it.step_limit > 0)
+    }
+
+    /// Runs `body`, which makes no query, within a budget of its own. No tree depends on whether it exceeds that.
+    pub(super) fn run_probe(
+        &mut self,
+        body: impl FnOnce(&mut Self) -> Fallible<()>,
+    ) -> Fallible<()> {
+        let (outer_budget, first_step) = (self.budget.take(), self.step_count);
+        self.begin_budget(MAX_PROBE_WORK, BudgetPurpose::Optimization);
+        let result = body(self);
+        self.budget = outer_budget.map(|budget| Budget {
+            step_limit: budget.step_limit + (self.step_count - first_step),
+            ..budget
+        });
+        result
     }
 
     /// Runs `body` within a budget. Returns `None` if the caller must do without `optimization`.

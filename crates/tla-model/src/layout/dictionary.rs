@@ -9,6 +9,7 @@ use rustc_hash::FxBuildHasher;
 use super::bit_stream::Encoding;
 use super::format::Formats;
 use crate::hash_index::{HashIndex, spread_hash};
+use crate::planted::PlantedFault;
 use crate::value::{Store, Value};
 
 /// The codes below `size` are part of the layout. The others are local to one thread: they cache
@@ -17,6 +18,8 @@ use crate::value::{Store, Value};
 pub struct Dictionary {
     pub size: u32,
     pub format: usize,
+    /// Every value is a sequence. Any other one overflows the layout, so `Append` cannot fail on the slot.
+    pub holds_sequences: bool,
     values: Vec<Value>,
     /// The greatest handle in `values`. A value that the store has just created has a greater one.
     max_value: Option<Value>,
@@ -41,6 +44,7 @@ impl Dictionary {
         Self {
             size: values.len() as u32,
             format,
+            holds_sequences: false,
             codes,
             max_value: values.iter().copied().max(),
             last_encoding_hash: 0,
@@ -102,13 +106,19 @@ impl Dictionary {
         self.encodings.len() * 48 + self.encoding_index.count_bytes()
     }
 
-    /// Returns the code of a value that has none yet, unless it is too large to encode.
+    /// Returns the code of a value that has none yet, unless it is too large to encode, or violates `holds_sequences`.
     pub(super) fn add_value(
         &mut self,
         formats: &Formats,
         store: &Store,
         value: Value,
     ) -> Option<u32> {
+        if self.holds_sequences
+            && store.get_sequence(value).is_err()
+            && !PlantedFault::UncheckedSequence.is_planted()
+        {
+            return None;
+        }
         Some(self.add_entry(
             value,
             formats.encode_small_value(store, self.format, value)?,

@@ -256,6 +256,43 @@ fn read_changes(reader: &mut StateReader, shape: usize, bag: Value) -> Fallible<
     Ok(Some(changes))
 }
 
+/// Returns whether `left` equals `right`, if both are edits of one bag part and their edited keys decide that without an error.
+pub(super) fn compare_edits(
+    reader: &mut StateReader,
+    left: Value,
+    right: Value,
+) -> Fallible<Option<bool>> {
+    let Some(shape) = find_bag(reader, left).filter(|&it| find_bag(reader, right) == Some(it))
+    else {
+        return Ok(None);
+    };
+    let (Some(left), Some(right)) = (
+        read_changes(reader, shape, left)?,
+        read_changes(reader, shape, right)?,
+    ) else {
+        return Ok(None);
+    };
+    let list_differences = |changes: &Changes, others: &Changes| -> Changes {
+        let changes = changes.iter().copied();
+        changes.filter(|change| !others.contains(change)).collect()
+    };
+    let differences = [
+        list_differences(&left, &right),
+        list_differences(&right, &left),
+    ];
+    let count_added_keys = |changes: &Changes| -> i32 {
+        let is_present = |count| i32::from(count != Value::NONE);
+        (changes.iter().map(|it| is_present(it.2) - is_present(it.1))).sum()
+    };
+    // Functions of different sizes are comparable, and so are those with one domain that differ only in integers.
+    let store = &reader.inputs.codec.store;
+    let is_integer = |count| count != Value::NONE && store.get_integer(count).is_ok();
+    let is_comparable = count_added_keys(&differences[0]) != count_added_keys(&differences[1])
+        || (differences.iter().flatten()).all(|it| is_integer(it.1) && is_integer(it.2));
+    let compared_count = 2 - usize::from(PlantedFault::UncomparedEdits.is_planted());
+    Ok(is_comparable.then(|| differences[..compared_count].iter().all(|it| it.is_empty())))
+}
+
 /// Adds the writes of the edits in `bag`, which are those of the part `shape`, to `step`. Returns false, and adds
 /// nothing, if `bag` must be written as a whole.
 pub(super) fn record_edits(

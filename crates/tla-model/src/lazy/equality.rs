@@ -34,6 +34,9 @@ pub fn test_equality(reader: &mut StateReader, left: Value, right: Value) -> Fal
     {
         return Ok(is_equal);
     }
+    if let Some(is_equal) = bags::compare_edits(reader, left, right)? {
+        return Ok(is_equal);
+    }
     if let Some(domain) = reader.find_domain(left)
         && reader.find_domain(right) == Some(domain)
     {

@@ -47,6 +47,8 @@ pub struct StateReader {
     pub reads_single_slots: bool,
     /// Makes the domain and the items of a scalar part separate queries.
     pub is_projecting: bool,
+    /// The part that an evaluation has last begun to read.
+    pub requested_shape: Option<usize>,
     /// The slots and keys of the projections that have been read.
     projections: Vec<(usize, Value, Stamp)>,
     /// The shapes, keys and counts of the bags that have been read.
@@ -154,6 +156,7 @@ impl StateReader {
         if let Some(forced) = self.find_forced_part(shape) {
             return Ok(forced);
         }
+        self.requested_shape = Some(shape);
         let span = self.get_layout().shapes[shape]
             .span
             .filter(|_| !self.is_span_recorded && !self.reads_single_slots);
@@ -174,6 +177,28 @@ impl StateReader {
         let forced = forced?;
         self.forced_parts[shape] = (forced, self.recorder.get_path_stamp());
         Ok(forced)
+    }
+
+    /// Makes the current path of a probe take a sampled value for that of the part `shape`, and returns that value.
+    pub fn assume_part(&mut self, shape: usize, random: &mut fastrand::Rng) -> Option<Value> {
+        let value = match self.get_layout().shapes[shape].kind.clone() {
+            ShapeKind::Scalar => {
+                let slot = self.inputs.get_slots(shape)[0];
+                let dictionary = &self.inputs.codec.dictionaries[slot.dictionary];
+                dictionary.get_value(random.choice(0..dictionary.size)?)
+            }
+            ShapeKind::Function { domain, children } => {
+                let items = children.iter().map(|&it| self.assume_part(it, random));
+                let items = items.collect::<Option<Vec<_>>>()?;
+                let store = self.get_store();
+                store.stack.extend(&items);
+                store.finish_function(domain, store.stack.len() - items.len())
+            }
+            ShapeKind::Set { universe, .. } => universe,
+            ShapeKind::Bag { .. } | ShapeKind::Cells(_) => return None,
+        };
+        self.forced_parts[shape] = (value, self.recorder.get_path_stamp());
+        Some(value)
     }
 
     fn force_function(&mut self, function: Value, domain: Value) -> Fallible<Value> {
@@ -330,6 +355,7 @@ pub fn test_value<T: AsMut<StateReader>>(
     if let Some(slot) = owner.as_mut().find_classifiable_slot(value) {
         let dictionary = owner.as_mut().get_layout().slots[slot].dictionary;
         let stack_length = owner.as_mut().get_store().stack.len();
+        owner.as_mut().requested_shape = value.to_part();
         let (mut results, mut failures) = (0, 0);
         for code in 0..owner.as_mut().inputs.codec.dictionaries[dictionary].size {
             let candidate = owner.as_mut().inputs.codec.dictionaries[dictionary].get_value(code);

@@ -107,6 +107,7 @@ impl LayoutSamples {
         initial_states: &[Value],
         witnesses: &[Value],
         sampling_steps: Option<u64>,
+        max_depth: Option<u32>,
     ) -> Fallible<Self> {
         let mut names = specification.variables.clone();
         let segments = list_segments(system, &mut names);
@@ -114,6 +115,7 @@ impl LayoutSamples {
         let unsampled_evaluator = evaluator.clone();
         *evaluator.get_store() = store;
         let mut sampler = Sampler::new(system, evaluator, initial_states, witnesses);
+        sampler.max_depth = max_depth;
         let first_step = sampler.evaluator.step_count;
         let mut budget = sampling_steps.unwrap_or(FIRST_SAMPLING_STEPS);
         let max_budget = sampling_steps.unwrap_or(MAX_SAMPLING_STEPS)

@@ -110,6 +110,7 @@ pub fn lower_specification(
             &initial_states,
             &witnesses,
             sampling_steps,
+            options.max_depth,
         )
         .map_err(describe_fault)
     };

@@ -32,6 +32,8 @@ pub struct LoweringOptions {
     pub is_for_sets: bool,
     /// The last result of [`super::LoweredSpecification::widen_layout`] in this run, or nothing.
     pub layout_hint: String,
+    /// No state at this depth is expanded, so the layout need not suit deeper ones.
+    pub max_depth: Option<u32>,
     /// Replaces the adaptive budget for sampling, in evaluated expressions. Tests use it to make
     /// layouts overflow.
     #[cfg(feature = "planted-faults")]

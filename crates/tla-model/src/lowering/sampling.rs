@@ -55,6 +55,8 @@ pub struct Sampler<'a> {
     /// Includes every state that is not expanded.
     frontier: Vec<usize>,
     pub expansion_count: usize,
+    /// A state is expanded only once a path of fewer steps is known to reach it.
+    pub max_depth: Option<u32>,
     /// The least depths of a state with a failed invariant or step, and of one without a successor.
     failure_depth: u32,
     deadlock_depth: u32,
@@ -69,7 +71,7 @@ pub struct Sampler<'a> {
     random: fastrand::Rng,
     byte_limit: usize,
     state_limit: usize,
-    /// An expansion has exceeded [`MAX_ELEMENT_COUNT`].
+    /// An expansion has exceeded [`MAX_ELEMENT_COUNT`], or a state was too deep for one.
     has_abandoned_state: bool,
     /// The evaluator before the first expansion, unless it is large.
     base: Option<Evaluator>,
@@ -170,6 +172,7 @@ impl<'a> Sampler<'a> {
             roots: Vec::new(),
             frontier: Vec::new(),
             expansion_count: 0,
+            max_depth: None,
             failure_depth: u32::MAX,
             failed_rule: None,
             deadlock_depth: u32::MAX,
@@ -308,6 +311,10 @@ impl<'a> Sampler<'a> {
     }
 
     fn expand_within_limits(&mut self, index: usize) {
+        if (self.max_depth).is_some_and(|max_depth| self.states[index].depth >= max_depth) {
+            self.has_abandoned_state = true;
+            return;
+        }
         self.evaluator.element_allowance = Some(MAX_ELEMENT_COUNT);
         let state_count = self.states.len();
         self.expand_state(index, false);

@@ -50,6 +50,20 @@ impl Recorder {
     }
 
     #[inline]
+    pub fn get_cursor(&self) -> Option<usize> {
+        self.cursor
+    }
+
+    /// Ends a speculation that is about to record a step.
+    #[inline]
+    pub fn refuse_speculation(&self) -> Fallible<()> {
+        match self.is_speculating {
+            true => Err(Fault::UnknownInput),
+            false => Ok(()),
+        }
+    }
+
+    #[inline]
     pub fn record_query(&mut self, query: Query, inputs: &Inputs) -> Fallible<()> {
         if let Some(cell) = self.cursor {
             if self.is_speculating && !self.is_inline {

@@ -16,6 +16,7 @@ use crate::code::{Closure, Code, NodeKind, Rule};
 use crate::compiler::Compiler;
 use crate::evaluator::Asymmetries;
 use crate::evaluator::{Evaluator, MistakeLog};
+use crate::fault::grow_stack;
 use crate::planted::PlantedFault;
 use crate::temporal::fair_rules::restrict_rule;
 use crate::temporal::{TemporalChecks, compile_temporal_checks};
@@ -171,7 +172,12 @@ pub fn compile_system(
     // The other states all have the same value, so their number stays.
     if let Some(view) = &mut system.view {
         let invariants = specification.list_hidden_invariants().into_iter();
-        let invariants = Vec::from_iter(invariants.map(|index| system.invariants[index].clone()));
+        let hidden_mask = (0..specification.variables.len())
+            .filter(|variable| !view.variables.contains(variable))
+            .fold(0, |mask, variable| mask | 1 << variable.min(63));
+        let invariants = Vec::from_iter(
+            invariants.filter_map(|index| select_conjuncts(&system.invariants[index], hidden_mask)),
+        );
         view.has_invariants = !invariants.is_empty();
         view.expressions.extend(
             (view.has_invariants)
@@ -300,6 +306,24 @@ fn test_narrow_action_first(property: &Code) -> Code {
         }
         _ => property.clone(),
     }
+}
+
+/// Returns the conjunction of the conjuncts of `code` that read a variable in `variable_mask`, if there is one.
+fn select_conjuncts(code: &Code, variable_mask: u64) -> Option<Code> {
+    (code.facts.variable_mask & variable_mask != 0).then_some(())?;
+    let select = |code| grow_stack(|| select_conjuncts(code, variable_mask));
+    Some(match &code.kind {
+        NodeKind::Builtin(Builtin::And, conjuncts) => {
+            let mut conjuncts = Vec::from_iter(conjuncts.iter().filter_map(select));
+            conjuncts.pop_if(|_| PlantedFault::DroppedHiddenConjunct.is_planted());
+            create_builtin(Builtin::And, conjuncts)
+        }
+        NodeKind::Deferred(_, body) => select(body)?,
+        NodeKind::Scope(registers, body) => {
+            create_node(NodeKind::Scope(registers.clone(), select(body)?))
+        }
+        _ => code.clone(),
+    })
 }
 
 fn split_view(view: &Code, variable_count: usize) -> View {

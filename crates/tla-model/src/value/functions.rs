@@ -77,7 +77,10 @@ pub fn create_function(store: &mut Store, entries: &[(Value, Value)]) -> Value {
     store.finish_function(domain, start)
 }
 
-/// `key :> item @@ function`, or `function` without `key` if `item` is `Value::NONE`.
+/// As the key of an edit of a sequence, the index after its last one.
+pub const END_KEY: Value = Value::NONE;
+
+/// `key :> item @@ function`, or `function` without `key` if `item` is `Value::NONE`. `key` may be [`END_KEY`].
 pub fn set_item(store: &mut Store, function: Value, key: Value, item: Value) -> Value {
     let start = store.stack.len();
     let domain = push_edited_items(store, function, key, item);
@@ -96,7 +99,10 @@ fn push_edited_items(store: &mut Store, function: Value, key: Value, item: Value
     let mut domain = store.get_domain(function).expect("the value is a function");
     let (start, length) = (store.stack.len(), store.get_items(function).len());
     store.push_items(function, 0..length);
-    if item == Value::NONE {
+    if key == END_KEY {
+        store.stack.push(item);
+        domain = store.get_index_set(length + 1);
+    } else if item == Value::NONE {
         if let Some(index) = store.find_element(domain, key) {
             store.stack.remove(start + index);
             domain = sets::select_elements(store, domain, |_, other| other != key);

@@ -2,6 +2,7 @@
 
 mod assignments;
 mod bags;
+mod channels;
 mod generator;
 mod learning;
 mod nesting;

@@ -1,0 +1,32 @@
+# The cost of overflow areas
+
+## The problem
+
+An area must hold the longest state of a search, so most of it is 0 in nearly every state:
+
+| Specification | Words of a state | Of those, in areas | Mean use | Greatest use |
+|---|--:|--:|--:|--:|
+| Kafka 3.5, complete | 28 | 20 | 0.4 | 6 |
+| KIP-966, depth 13 | 59 | 44 | 0.5 | 12 |
+| Zab, 640,000 states | 24 | 19 | 1.7 | 9 |
+| etcd, depth 11 | 50 | 26 | 0.2 | 1 |
+
+Dictionaries, packing, copies and new pages took over half of both Kafka runs. By the profile, states without the unused words would save about 20% there.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Smaller areas, and a restart when one fills | Rejected on paper. The greatest use grows until late in a search, so the last restart costs about what the narrow states save. |
+| **A dictionary stores and hashes a value only up to the last word that any value has used.** A longer one rebuilds its table. | Chosen. Ids and hashes do not change, because the linear hash of a 0 is 0. Not timed alone. |
+| **Packing skips lanes without bits, and reads the rows once for all headers** | Chosen. Not timed alone. |
+| **With `--max-depth`, sampling expands no state at that depth** | Chosen. KIP-966 to depth 13 has 29 words instead of 59, and takes 3.1 to 3.5 s instead of 4.4. Raft with joint consensus has 55 instead of 101, at the same time. etcd, Zab and BookKeeper gained 5% or less. |
+| Widening in place | Not built. See below. |
+
+The times are processor seconds on one thread of a loaded machine.
+
+## Widening in place
+
+A full area still restarts the search. A state of the wider layout is the old one with zeros after each area. That keeps the order of states, their origins and the digest, and would keep the hashes if
+their multipliers did not depend on the number of words. So a widening could be a recovery: the new epoch reads the old chains, inserts the zeros, and repeats only the level of the overflow. That needs
+a word count in each run of a chain, a ledger that can forget the violation of its last level, and a restart that keeps its ledger and its directory. A change of shape would still restart.

@@ -67,7 +67,7 @@ impl Fixpoint {
         match operation {
             _ if is_first_pass && !report.is_due => self.schedule.remove_current(),
             Operation::Open { .. } | Operation::Close { .. } if !report.has_states => {
-                self.schedule.finish_turn(self.work);
+                self.schedule.finish_turn(self.work, false);
             }
             // A strong obligation is due in some states that do not take its action. Their paths to
             // one that does may leave the states in which it is due.
@@ -86,7 +86,7 @@ impl Fixpoint {
             }
             _ if !report.has_states => return Next::Finished(false),
             Operation::Remove(_) => {
-                self.schedule.finish_turn(self.work);
+                self.schedule.finish_turn(self.work, report.has_removed);
                 if report.has_removed {
                     self.schedule.reset_stability();
                 }

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 /// The work that stands for the rounds of a turn. It is all that a turn costs in the flat space.
 const TURN_WORK: u64 = 2000;
+/// A turn that has removed states counts only this much of it. It may have removed one link of a chain, so it is
+/// repeated before the obligations that removed nothing.
+const REMOVING_TURN_WORK: u64 = TURN_WORK / 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Account {
@@ -82,8 +85,14 @@ impl Schedule {
         self.get_current()
     }
 
-    pub fn finish_turn(&mut self, work: u64) {
-        let (account, work) = (&mut self.accounts[self.current], work + TURN_WORK);
+    pub fn finish_turn(&mut self, work: u64, has_removed: bool) {
+        let work = work
+            + if has_removed {
+                REMOVING_TURN_WORK
+            } else {
+                TURN_WORK
+            };
+        let account = &mut self.accounts[self.current];
         if account.last_work == 0 {
             self.first_turn_work = self.first_turn_work.max(work);
         }

@@ -4,47 +4,23 @@ use std::borrow::Cow;
 use std::cell::{Cell, OnceCell};
 use std::sync::OnceLock;
 
+use parking_lot::Mutex;
+
 use super::Round;
+use super::edges::{Edge, EdgeList};
 use super::host::Record;
-use crate::operation::Steps;
-use crate::space::Usage;
 use crate::{NodeSpace, Result};
 
-/// Bound on the nodes of a member, replicas included.
-pub const MAX_NODE_COUNT: usize = 1 << USAGE_SHIFT;
-const USAGE_SHIFT: u32 = 30;
+/// A flat block amortizes its buffers, and few edges lie between the blocks that threads link at
+/// the same time.
+pub const MAX_BLOCK_SHIFT: u32 = 9;
+/// Bound on the nodes of a member, replicas included. The greatest ids have other meanings.
+pub const MAX_NODE_COUNT: usize = (1 << u32::BITS) - (2 << MAX_BLOCK_SHIFT);
 /// Unpacking a whole block costs about as much as unpacking this many states one by one.
 const MAX_SINGLE_UNPACK_COUNT: u32 = 16;
 
-/// The [`Usage`] above the target node, and the label.
-#[derive(Clone, Copy)]
-pub struct Edge(pub [u32; 2]);
-
-impl Edge {
-    #[inline]
-    pub fn new(target: u32, usage: Usage, label: u32) -> Self {
-        Self([(usage as u32) << USAGE_SHIFT | target, label])
-    }
-
-    #[inline]
-    pub fn get_target(self) -> u32 {
-        self.0[0] & (MAX_NODE_COUNT as u32 - 1)
-    }
-
-    #[inline]
-    pub fn get_label(self) -> u32 {
-        self.0[1]
-    }
-
-    #[inline]
-    pub fn is_followed(self, steps: &Steps) -> bool {
-        let usage = match steps.is_cyclic {
-            true => Usage::Cyclic,
-            false => Usage::General,
-        };
-        self.0[0] >> USAGE_SHIFT & usage as u32 != 0
-    }
-}
+/// The value of a predicate in each node of a block.
+pub type PredicateBits = [u64; (1 << MAX_BLOCK_SHIFT) / 64];
 
 pub struct Block {
     pub node_count: u32,
@@ -52,9 +28,10 @@ pub struct Block {
     pub position: u64,
     /// Only the flat space packs and spills these.
     pub cores: Record<u64>,
-    /// The index of each node's first edge and the end of the last, followed by the edges. It is
-    /// empty without edges.
-    pub edges: OnceLock<Record<u32>>,
+    /// See [`EdgeList`].
+    pub edges: OnceLock<Record<u8>>,
+    /// In the flat space, some predicates with their values.
+    pub predicates: Mutex<Vec<(usize, PredicateBits)>>,
 }
 
 impl Block {
@@ -64,24 +41,15 @@ impl Block {
     }
 }
 
-/// Returns the edges of the node at `offset` of a block whose edges are `words`.
-#[inline]
-fn select_edges(words: &[u32], offset: usize) -> &[[u32; 2]] {
-    match words.get(offset..offset + 2) {
-        Some(&[start, end]) => words[start as usize..end as usize].as_chunks().0,
-        _ => &[],
-    }
-}
-
 /// Reads each part of a block from disk at most once.
 pub struct BlockView<'a, S: NodeSpace> {
     round: Round<'a, S>,
-    block: &'a Block,
+    pub block: &'a Block,
     pub first_node: u32,
     packed_cores: OnceCell<Cow<'a, [u64]>>,
     cores: OnceCell<Vec<u64>>,
     single_unpack_count: Cell<u32>,
-    edges: OnceCell<Cow<'a, [u32]>>,
+    edges: OnceCell<Cow<'a, [u8]>>,
 }
 
 impl<'a, S: NodeSpace> BlockView<'a, S> {
@@ -127,6 +95,16 @@ impl<'a, S: NodeSpace> BlockView<'a, S> {
         })
     }
 
+    /// Returns the states of a flat block, without keeping them.
+    pub fn unpack_states(&self) -> Result<Cow<'_, [u64]>> {
+        Ok(match self.cores.get() {
+            Some(states) => states.into(),
+            None => (self.round.host)
+                .unpack_states(self.get_packed_cores()?, 0..self.block.node_count as usize)
+                .into(),
+        })
+    }
+
     /// Returns the state of a flat `node`, and leaves the other states of the block packed.
     pub fn unpack_state(&self, node: u32) -> Result<Vec<u64>> {
         let offset = (node - self.first_node) as usize;
@@ -145,25 +123,23 @@ impl<'a, S: NodeSpace> BlockView<'a, S> {
     }
 
     #[inline]
-    pub fn get_edge_words(&self) -> Result<&[u32]> {
-        if let Some(words) = self.edges.get() {
-            return Ok(words);
+    pub fn get_edge_bytes(&self) -> Result<&[u8]> {
+        if let Some(bytes) = self.edges.get() {
+            return Ok(bytes);
         }
         let record = self.block.edges.get().expect("the graph is linked");
-        let words = record.load(self.round.host)?;
-        Ok(self.edges.get_or_init(|| words))
+        let bytes = record.load(self.round.host)?;
+        Ok(self.edges.get_or_init(|| bytes))
     }
 
     #[inline]
-    pub fn get_edges(&self, node: u32) -> Result<&[[u32; 2]]> {
-        Ok(select_edges(
-            self.get_edge_words()?,
-            (node - self.first_node) as usize,
-        ))
+    pub fn get_edges(&self) -> Result<EdgeList<'_>> {
+        self.get_edge_bytes().map(EdgeList::new)
     }
 
     #[inline]
     pub fn iterate_edges(&self, node: u32) -> Result<impl Iterator<Item = Edge> + Clone> {
-        Ok(self.get_edges(node)?.iter().copied().map(Edge))
+        let edges = self.get_edges()?;
+        Ok((edges.get_range(node - self.first_node)).map(move |index| edges.get_edge(index)))
     }
 }

@@ -53,7 +53,7 @@ impl<'r, S: NodeSpace> BlockCache<'r, S> {
                 self.loaded_bytes -= byte_count;
             }
             let byte_count =
-                size_of_val(view.get_packed_cores()?) + size_of_val(view.get_edge_words()?);
+                size_of_val(view.get_packed_cores()?) + size_of_val(view.get_edge_bytes()?);
             self.loaded.push_back((index, byte_count));
             self.loaded_bytes += byte_count;
             self.load_count += 1;

@@ -12,14 +12,14 @@ use crate::operation::Register;
 use crate::space::Column;
 
 /// With locality, the decomposition costs about this many visits of a sweep per node.
-const VISITS_PER_NODE: usize = 3;
+const VISITS_PER_NODE: usize = 10;
 /// Without locality it costs this many times as much.
 const SECOND_ATTEMPT_FACTOR: usize = 10;
 /// Bound on the nodes of incomplete components in the first attempt.
 const FIRST_STACK_LIMIT: usize = 1 << 16;
 
 /// Reading a spilled block costs about this many visits.
-const VISITS_PER_LOAD: usize = 128;
+const VISITS_PER_LOAD: usize = 512;
 
 /// The limits at which a decomposition gives up.
 #[derive(Clone, Copy)]

@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 
-use super::block::{Block, BlockView};
+use super::block::{Block, BlockView, MAX_BLOCK_SHIFT};
 use super::graph::Graph;
 use super::host::{Host, Record};
 use super::index::CoreIndex;
@@ -13,9 +13,6 @@ use crate::operation::{LinkScope, Register};
 use crate::space::{BitColumn, Column};
 use crate::{NodeSpace, Result};
 
-/// A flat block amortizes its buffers, and few edges lie between the blocks that threads link at
-/// the same time.
-const FLAT_BLOCK_SHIFT: u32 = 9;
 /// A thread holds the states of a flat block and all their successors, so wide states get smaller blocks.
 const MAX_FLAT_BLOCK_WORDS: usize = 1 << 15;
 /// One layered node can take seconds, so each thread gets many blocks.
@@ -42,9 +39,9 @@ pub fn count_node_bytes(entry_count: usize) -> usize {
 pub fn create_graph<S: NodeSpace>(space: &S, entry_count: usize, thread_count: usize) -> Graph<S> {
     let word_count = space.get_problem().get_description().word_count;
     Graph::new(match S::IS_FLAT {
-        true => FLAT_BLOCK_SHIFT.min(MAX_FLAT_BLOCK_WORDS.div_ceil(word_count).ilog2()),
+        true => MAX_BLOCK_SHIFT.min(MAX_FLAT_BLOCK_WORDS.div_ceil(word_count).ilog2()),
         false => (entry_count / (LAYERED_BLOCKS_PER_THREAD * thread_count))
-            .clamp(1, 1 << FLAT_BLOCK_SHIFT)
+            .clamp(1, 1 << MAX_BLOCK_SHIFT)
             .ilog2(),
     })
 }
@@ -66,6 +63,7 @@ pub fn create_block<S: NodeSpace>(
         position: 0,
         cores,
         edges: Default::default(),
+        predicates: Default::default(),
     };
     let sets = if S::IS_FLAT { sets[..1].to_vec() } else { sets };
     Ok(PendingBlock {
@@ -104,7 +102,8 @@ pub fn remove_edges<S: NodeSpace>(graph: &mut Graph<S>) -> usize {
         facts,
         ..Graph::new(graph.block_shift)
     };
-    (graph.blocks.iter_mut()).for_each(|block| block.edges = Default::default());
+    (graph.blocks.iter_mut())
+        .for_each(|block| (block.edges, block.predicates) = Default::default());
     let core_bytes = graph
         .blocks
         .iter()

@@ -10,7 +10,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use fleetcheck_model::{FairnessKind, Obligation, StateCondition, memory_shares};
 
 use super::Round;
-use super::block::Edge;
 use super::budget::AttemptLimits;
 use super::obligations::ObligationTable;
 use super::threads::Threads;
@@ -102,8 +101,11 @@ fn decompose_graph<S: NodeSpace>(
         return Ok(false);
     };
     let frame_bytes = size_of::<Frame>() + size_of::<u32>();
-    let stack_limit =
-        (limits.stack_length.min(graph.node_count)).min(spare_bytes / 4 * 3 / frame_bytes);
+    let stack_limit = (limits
+        .stack_length
+        .min(graph.node_count)
+        .min(SURVIVED as usize - 1))
+    .min(spare_bytes / 4 * 3 / frame_bytes);
     let cache_bytes = match graph.blocks.iter().all(|block| block.is_resident()) {
         true => 0,
         false => {
@@ -189,18 +191,19 @@ impl<S: NodeSpace> Decomposition<'_, '_, S> {
                 return Ok(false);
             }
             let view = self.table.blocks.get_view(frame.node)?;
-            for edge in view.get_edges(frame.node)?[frame.next_edge as usize..]
-                .iter()
-                .copied()
-                .map(Edge)
+            let edges = view.get_edges()?;
+            for edge in (edges
+                .get_range(frame.node - view.first_node)
+                .skip(frame.next_edge as usize))
+            .map(|it| edges.get_edge(it))
             {
                 frame.next_edge += 1;
-                match self.marks[edge.get_target() as usize] {
+                match self.marks[edge.target as usize] {
                     SURVIVED.. => {}
                     _ if !self.table.is_followed(edge)? => {}
                     UNVISITED if self.stack.len() >= self.stack_limit => return Ok(false),
                     UNVISITED => {
-                        let child = self.enter_node(edge.get_target());
+                        let child = self.enter_node(edge.target);
                         self.frames.push(std::mem::replace(&mut frame, child));
                         continue 'nodes;
                     }
@@ -228,12 +231,11 @@ impl<S: NodeSpace> Decomposition<'_, '_, S> {
         for &node in &self.stack[position..] {
             let view = self.table.blocks.get_view(node)?;
             let edges = view.iterate_edges(node)?;
-            self.table.add_node(edges.map(|edge| {
-                match self.marks[edge.get_target() as usize] {
+            self.table
+                .add_node(edges.map(|edge| match self.marks[edge.target as usize] {
                     REMOVED => (edge, false, None),
                     mark => (edge, true, mark.checked_sub(SURVIVED)),
-                }
-            }))?;
+                }))?;
         }
         let mut mark = REMOVED;
         if self.table.meets_weak_obligations(&self.stack[position..])? {

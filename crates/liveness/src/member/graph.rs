@@ -153,15 +153,21 @@ impl<S: NodeSpace> Graph<S> {
         if !S::IS_FLAT {
             self.versions[node as usize].store(self.version, Relaxed);
         }
-        if let Some(changed_nodes) = &self.changed_nodes
-            && node < self.get_own_count()
-        {
-            changed_nodes.store(node, true);
+        if node < self.get_own_count() {
+            self.record_changes(node, 1);
+        }
+        true
+    }
+
+    /// Records that the replicas of the own nodes in `mask`, whose lowest bit is `first_node`, are out of date.
+    #[inline]
+    pub fn record_changes(&self, first_node: u32, mask: u64) {
+        if let Some(changed_nodes) = &self.changed_nodes {
+            changed_nodes.set_bits(first_node, mask);
             if !self.has_changed_nodes.load(Relaxed) {
                 self.has_changed_nodes.store(true, Relaxed);
             }
         }
-        true
     }
 
     /// Lists every set that a garbage collection must keep.

@@ -63,12 +63,8 @@ impl CoreIndex {
 
     /// Locates `cores` and loads their first slots, so that the cache misses overlap.
     fn locate_cores<'a>(&self, cores: impl Iterator<Item = &'a [u64]>) -> Vec<(usize, u64)> {
-        let locations = Vec::from_iter(cores.map(|core| self.locate_core(core)));
-        let contents = locations
-            .iter()
-            .map(|&(slot, _)| self.slots[slot].load(Relaxed));
-        std::hint::black_box(contents.fold(0, |sum, content| sum ^ content));
-        locations
+        let locations = cores.map(|core| self.locate_core(core));
+        (locations.inspect(|it| fleetcheck_flat::prefetch_element(&self.slots, it.0))).collect()
     }
 
     /// Adds the nodes of `cores`, which count from `first_node`. Returns those that it could not

@@ -7,11 +7,13 @@ use indexmap::IndexMap;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 
-use super::block::{BlockView, Edge, MAX_NODE_COUNT};
+use super::block::{BlockView, MAX_NODE_COUNT, PredicateBits};
+use super::edges::{Edge, EdgeKind, encode_edges};
 use super::host::Record;
 use super::index::NO_NODE;
-use super::node::{Visitor, is_empty};
+use super::node::Visitor;
 use super::outbox::Channel;
+use super::selector::{BlockSelector, Selector};
 use super::steps::{ALL_GOALS, BlockSteps};
 use super::threads::Worker;
 use super::{Entries, Round};
@@ -22,8 +24,8 @@ use crate::{Error, NodeSpace, Problem, Result};
 
 /// What the blocks of a member share while they are linked.
 pub struct Linker {
-    /// Select the nodes that need edges whatever their goals are.
-    edge_conditions: Vec<(Register, StateCondition)>,
+    /// Select the flat nodes that need edges whatever their goals are.
+    edge_conditions: Vec<(Register, Selector)>,
     /// Own nodes and replicas.
     pub node_count: AtomicUsize,
     /// In the layered space, the first replica of each block with the cores of all its replicas.
@@ -75,13 +77,42 @@ fn evaluate_goals<S: NodeSpace>(
 impl Linker {
     pub fn new<S: NodeSpace>(round: Round<S>, scope: &LinkScope) -> Self {
         Self {
-            edge_conditions: match S::IS_FLAT {
-                true => list_edge_conditions(round.space.get_problem(), scope),
-                false => vec![(Register::States, StateCondition::TRUE)],
-            },
+            edge_conditions: (list_edge_conditions(round.space.get_problem(), scope).iter())
+                .map(|(register, condition)| (*register, Selector::new(round.space, condition)))
+                .collect(),
             node_count: round.graph.node_count.into(),
             replica_cores: Mutex::default(),
         }
+    }
+
+    fn select_needed_nodes<'r, S: NodeSpace>(
+        &self,
+        worker: &mut Worker<S>,
+        round: Round<'r, S>,
+        view: &BlockView<'r, S>,
+    ) -> Result<PredicateBits> {
+        if !S::IS_FLAT {
+            return Ok(PredicateBits::default().map(|_| u64::MAX));
+        }
+        let (mut selector, mut nodes) = (
+            BlockSelector::new(round, view, &mut worker.context),
+            PredicateBits::default(),
+        );
+        for (word, offset) in nodes.iter_mut().zip((0..view.block.node_count).step_by(64)) {
+            for (register, condition) in &self.edge_conditions {
+                let column = round
+                    .graph
+                    .get_column(*register)
+                    .as_bits()
+                    .expect("the space is flat");
+                let mask = column.load_bits(
+                    view.first_node + offset,
+                    (view.block.node_count - offset).min(64),
+                );
+                *word |= selector.select_nodes(condition, offset, mask & !*word)?;
+            }
+        }
+        Ok(nodes)
     }
 
     pub fn link_block<S: NodeSpace>(
@@ -102,7 +133,8 @@ impl Linker {
         };
         let (mut sources, mut entries, mut needs_edges) =
             (Vec::new(), Entries::default(), Vec::new());
-        let mut state_count: u128 = 0;
+        let (needed_nodes, mut state_count) =
+            (self.select_needed_nodes(worker, round, &view)?, 0_u128);
         for node in states.iterate_nodes(range.clone()) {
             let set = states.load(node);
             state_count =
@@ -115,11 +147,8 @@ impl Linker {
                     Relaxed,
                 );
             }
-            let mut is_needed = false;
-            for (register, condition) in &self.edge_conditions {
-                is_needed = is_needed
-                    || !is_empty(visitor.select_condition(visitor.load_set(*register), condition)?);
-            }
+            let offset = (node - range.start) as usize;
+            let is_needed = needed_nodes[offset / 64] >> (offset % 64) & 1 == 1;
             if is_needed || lacks_goal(node) {
                 sources.push(node);
                 needs_edges.push(is_needed);
@@ -137,24 +166,23 @@ impl Linker {
         steps.find_targets(round, kept.iter().flat_map(|entry| entry.1.clone()))?;
         self.create_replicas(worker, round, &mut steps, &kept)?;
 
-        let (mut words, mut kept) = (vec![0; range.len() + 1], kept.into_iter().peekable());
-        for (offset, node) in range.clone().enumerate() {
-            words[offset] = words.len() as u32;
+        let (mut offsets, mut edges, mut kept) = (vec![0], Vec::new(), kept.into_iter().peekable());
+        for node in range {
             for step in kept
                 .next_if(|entry| entry.0 == node)
                 .map_or(&[][..], |entry| &steps.steps[entry.1])
             {
-                words.extend(Edge::new(step.target, step.usage, step.label).0);
+                let (kind, target) = (EdgeKind::new(step.label, step.usage), step.target);
+                edges.push(Edge { kind, target });
                 if step.usage != Usage::General {
                     let report = &mut worker.report.graph;
                     report.has_cyclic_edges = true;
                     report.has_remote_cyclic_edges |= step.target >= graph.get_own_count();
                 }
             }
+            offsets.push(edges.len() as u32);
         }
-        words[range.len()] = words.len() as u32;
-        let has_edges = words.len() > range.len() + 1;
-        let record = Record::new(if has_edges { &words } else { &[] }, round.host)?;
+        let record = Record::new(&encode_edges(&offsets, &edges), round.host)?;
         graph.blocks[block].edges.get_or_init(|| record);
         let report = &mut worker.report.graph;
         report.state_count = report.state_count.saturating_add(state_count);

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use fleetcheck_model::{PropertyKind, StateCondition, StepClass};
 
 use super::Round;
-use super::block::{BlockView, Edge};
+use super::block::BlockView;
 use super::threads::Worker;
 use crate::operation::{Register, Steps, Target};
 use crate::{NodeSpace, Result};
@@ -80,7 +80,10 @@ impl<'a, 'r, S: NodeSpace> Visitor<'a, 'r, S> {
             }
             StateCondition::Enabled(fairness) => {
                 let core = self.get_layered_core(self.node);
-                let labels = self.view.iterate_edges(self.node)?.map(Edge::get_label);
+                let labels = self
+                    .view
+                    .iterate_edges(self.node)?
+                    .map(|edge| edge.kind.get_label());
                 (self.round.space).select_enabled(
                     &mut self.worker.context,
                     core,
@@ -121,8 +124,8 @@ impl<'a, 'r, S: NodeSpace> Visitor<'a, 'r, S> {
         let edges = self
             .view
             .iterate_edges(self.node)?
-            .filter(|edge| edge.is_followed(filter.0));
-        let targets = edges.map(|edge| (Some(edge.get_label()), edge.get_target()));
+            .filter(|edge| edge.kind.is_followed(filter.0));
+        let targets = edges.map(|edge| (Some(edge.kind.get_label()), edge.target));
         for (label, target) in (!S::IS_FLAT)
             .then_some((None, self.node))
             .into_iter()

@@ -7,9 +7,10 @@ use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
 
 use super::Round;
-use super::block::Edge;
 use super::block_cache::BlockCache;
+use super::edges::Edge;
 use super::node::{Visitor, is_empty};
+use super::selector::find_predicate_bits;
 use super::threads::Worker;
 use crate::operation::{Register, Steps};
 use crate::{NodeSpace, Result};
@@ -133,9 +134,11 @@ impl<'a, 'r, S: NodeSpace> ObligationTable<'a, 'r, S> {
     #[inline]
     pub fn is_followed(&mut self, edge: Edge) -> Result<bool> {
         loop {
-            match self.labels.get(edge.get_label() as usize) {
-                Some(Some(facts)) => return Ok(facts.is_allowed && edge.is_followed(self.steps)),
-                _ => self.add_label(edge.get_label())?,
+            match self.labels.get(edge.kind.get_label() as usize) {
+                Some(Some(facts)) => {
+                    return Ok(facts.is_allowed && edge.kind.is_followed(self.steps));
+                }
+                _ => self.add_label(edge.kind.get_label())?,
             }
         }
     }
@@ -153,7 +156,7 @@ impl<'a, 'r, S: NodeSpace> ObligationTable<'a, 'r, S> {
         self.enabled.fill(0);
         for (edge, has_target, lower_id) in edges {
             let is_followed = self.is_followed(edge)?;
-            let facts = self.labels[edge.get_label() as usize]
+            let facts = self.labels[edge.kind.get_label() as usize]
                 .as_ref()
                 .expect("it was added");
             unite_bits(&mut self.enabled, &facts.enabled);
@@ -173,17 +176,22 @@ impl<'a, 'r, S: NodeSpace> ObligationTable<'a, 'r, S> {
 
     fn is_due(&mut self, obligation: usize, node: u32) -> Result<bool> {
         let view = self.blocks.get_view(node)?;
-        let (space, set) = (
-            self.round.space,
-            self.round.graph.load_set(Register::States, node),
-        );
+        let set = self.round.graph.load_set(Register::States, node);
         // The cache must not hold the unpacked states of its blocks.
         (self.obligations[obligation].due).evaluate(&mut |atom| {
             let selected = match *atom {
                 StateCondition::Predicate(index) => {
-                    let (state, property) =
-                        (view.unpack_state(node)?, (PropertyKind::Predicate, index));
-                    space.select_property(&mut self.worker.context, &state, set, property)?
+                    let evaluator =
+                        S::get_evaluator(&mut self.worker.context).expect("the space is flat");
+                    let offset = (node - view.first_node) as usize;
+                    return match find_predicate_bits(self.round, &view, evaluator, index, false)? {
+                        Some(bits) => Ok(bits[offset / 64] >> (offset % 64) & 1 == 1),
+                        None => evaluator.test_property(
+                            PropertyKind::Predicate,
+                            index,
+                            &view.unpack_state(node)?,
+                        ),
+                    };
                 }
                 _ => Visitor::new(self.worker, self.round, &view, node)
                     .select_condition(set, atom)?,

@@ -3,6 +3,7 @@
 use super::block::BlockView;
 use super::budget::SweepBudget;
 use super::components;
+use super::flat_update::FlatUpdate;
 use super::graph::Graph;
 use super::node::Visitor;
 use super::threads::{Threads, Worker};
@@ -30,9 +31,12 @@ fn update_block<S: NodeSpace>(
     worker: &mut Worker<S>,
     round: Round<S>,
     (block, register): (usize, Register),
-    operation: &Operation,
+    (operation, flat_update): (&Operation, &Option<FlatUpdate>),
     (is_ascending, min_version): (bool, u32),
 ) -> Result {
+    if let Some(update) = flat_update {
+        return update.update_block(worker, round, block, is_ascending);
+    }
     let range = round.graph.get_block_range(block);
     let view = BlockView::new(round, range.start);
     let mut nodes = std::mem::take(&mut worker.block_nodes);
@@ -77,13 +81,16 @@ pub fn run_pass<S: NodeSpace>(
             None => {}
         }
     }
-    let blocks = list_blocks(graph, register);
+    let (blocks, flat_update) = (
+        list_blocks(graph, register),
+        FlatUpdate::new(round.space, operation),
+    );
     threads.run_tasks(round, blocks.len(), |worker, index| {
         update_block(
             worker,
             round,
             (blocks[index], register),
-            operation,
+            (operation, &flat_update),
             (true, 0),
         )
     })
@@ -104,6 +111,7 @@ pub fn run_sweeps<S: NodeSpace>(
     let register = get_active_register(operation);
     let mut min_version = if is_first { 0 } else { graph.version };
     let mut budget = SweepBudget::new(threads, graph, register, true);
+    let flat_update = FlatUpdate::new(environment.space, operation);
     for sweep in 0_u32.. {
         graph.version += 1;
         let (round, is_ascending) = (environment.open_round(graph), sweep % 3 == 2);
@@ -134,7 +142,7 @@ pub fn run_sweeps<S: NodeSpace>(
                     worker,
                     round,
                     (block, register),
-                    operation,
+                    (operation, &flat_update),
                     (is_ascending, min_version),
                 )
             })

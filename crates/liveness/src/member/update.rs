@@ -2,7 +2,6 @@
 
 use fleetcheck_model::StateCondition;
 
-use super::block::Edge;
 use super::node::{Visitor, is_empty};
 use crate::operation::{Operation, Register, Steps};
 use crate::{NodeSpace, Result};
@@ -73,10 +72,10 @@ fn close_states<S: NodeSpace>(
     }
     let locally_closed = open;
     for edge in visitor.view.iterate_edges(visitor.node)? {
-        let target = edge.get_target();
+        let target = edge.target;
         if is_empty(open) {
             break;
-        } else if !edge.is_followed(steps) || !graph.is_recent(target, min_version) {
+        } else if !edge.kind.is_followed(steps) || !graph.is_recent(target, min_version) {
             continue;
         }
         let [target_region, target_open] =
@@ -84,7 +83,8 @@ fn close_states<S: NodeSpace>(
         let targets = visitor.remove_subset(target_region, target_open)?;
         if !is_empty(targets) {
             let context = &mut visitor.worker.context;
-            let sources = space.select_sources(context, edge.get_label(), steps, open, targets)?;
+            let sources =
+                space.select_sources(context, edge.kind.get_label(), steps, open, targets)?;
             open = visitor.remove_subset(open, sources)?;
         }
     }
@@ -105,7 +105,7 @@ fn trim_states<S: NodeSpace>(
     let targets = visitor
         .view
         .iterate_edges(visitor.node)?
-        .map(Edge::get_target);
+        .map(|edge| edge.target);
     if ![visitor.node]
         .into_iter()
         .chain(targets)

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crossbeam_utils::atomic::AtomicCell;
-use fleetcheck_model::iterate_bits;
+use fleetcheck_model::{create_low_mask, iterate_bits};
 
 /// The sets of one register. Threads may change different nodes at once.
 pub trait Column<Set>: Default + Send + Sync {
@@ -22,12 +22,36 @@ pub trait Column<Set>: Default + Send + Sync {
     fn iterate_nodes(&self, range: Range<u32>) -> impl Iterator<Item = u32>;
     /// Gives the nodes of `range` their sets in `source`, or else the empty set.
     fn copy_nodes(&self, source: Option<&Self>, range: Range<u32>);
+
+    /// Returns `None` unless the space is flat.
+    fn as_bits(&self) -> Option<&BitColumn> {
+        None
+    }
 }
 
 #[derive(Default)]
 pub struct BitColumn(Vec<AtomicU64>);
 
+/// A *mask* has `first_node` in its lowest bit. Its nodes must lie in one word.
 impl BitColumn {
+    #[inline]
+    pub fn load_bits(&self, first_node: u32, node_count: u32) -> u64 {
+        self.0[first_node as usize / 64].load(Relaxed) >> (first_node % 64)
+            & create_low_mask(node_count)
+    }
+
+    #[inline]
+    pub fn set_bits(&self, first_node: u32, mask: u64) {
+        self.0[first_node as usize / 64].fetch_or(mask << (first_node % 64), Relaxed);
+    }
+
+    #[inline]
+    pub fn toggle_bits(&self, first_node: u32, mask: u64) {
+        if mask != 0 {
+            self.0[first_node as usize / 64].fetch_xor(mask << (first_node % 64), Relaxed);
+        }
+    }
+
     /// Lists the words of `range`, each with the mask of its nodes.
     #[inline]
     fn iterate_words(range: Range<u32>) -> impl Iterator<Item = (usize, u64)> {
@@ -44,6 +68,11 @@ impl BitColumn {
 
 impl Column<bool> for BitColumn {
     const BITS_PER_NODE: usize = 1;
+
+    #[inline]
+    fn as_bits(&self) -> Option<&BitColumn> {
+        Some(self)
+    }
 
     fn extend_nodes(&mut self, node_count: usize) {
         self.0

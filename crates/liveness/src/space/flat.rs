@@ -280,6 +280,12 @@ impl NodeSpace for FlatNodes {
         Ok(open)
     }
 
+    fn test_labels(&self, steps: &Steps, classes: &[StepClass]) -> Vec<bool> {
+        Vec::from_iter(
+            (0..self.labels.count() as u32).map(|label| self.test_label(label, steps, classes)),
+        )
+    }
+
     fn get_evaluator(context: &mut FlatContext) -> Option<&mut PredicateEvaluator> {
         Some(&mut context.evaluator)
     }

@@ -172,6 +172,11 @@ pub trait NodeSpace: Send + Sync {
         self.subtract_sets(context, whole, subset)
     }
 
+    /// Tells by label whether its steps are among `steps` and belong to all `classes`. Only the flat space can.
+    fn test_labels(&self, _steps: &Steps, _classes: &[StepClass]) -> Vec<bool> {
+        Vec::new()
+    }
+
     /// Returns the evaluator of single states, which only the flat space has.
     fn get_evaluator(_context: &mut Self::Context) -> Option<&mut PredicateEvaluator> {
         None

@@ -76,6 +76,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [TLA+ lowering](design/tla-lowering.md) | Layouts are inferred from samples, and evaluations are memoized |
 | [TLA+ evaluation](design/tla-evaluation.md) | Both evaluators share one definition of errors and laziness |
 | [Transition tables](design/transition-tables.md) | Tables over batches of rows answer before the decision trees |
+| [Keyed fields](design/keyed-fields.md) | A plan may store the fields of a process beside the document that it names |
 | [Bags](design/bags.md) | A flag per message and count, and operators that read only the entries that matter |
 | [Splitting](design/splitting.md) | Guards that read no state go first, and a shared conjunct no longer makes one rule |
 | [Flat TLA+ speed](design/flat-tla-speed.md) | Fewer lookups for each state on one thread |

@@ -51,6 +51,24 @@ Evaluating a constructor on every possible entry, as filters over sets do, had g
 | A table with masks of flags is reset as other tables are | A table only caches results. | etcd 18.6 to 16.8 s |
 | A filter over a set of more than 8 flags with a remainder is a collection | As for bags. The tests catch `UncollectedElement`. | KIP-966 13.2 to 10.2 s, Kafka 3.5 8.4 to 7.3 s, KIP-853 9.8 to 9.4 s, MultiPaxos 2.25 to 2.54 s |
 
+## On sets
+
+A closed layout had a bag as one slot, with thousands of codes that no rule could be learned on. `Commit.tla` with 120,039 orbits did not finish its first level in 20 s, and one random specification exhausted 256 MiB.
+
+| Option | Outcome |
+|---|---|
+| The flags of the open layout, and a weighted occupancy | Begun. Each count is another field, so a handler has one alternative per count of its message and per count of its reply. A state with two flags of a key has no value, which rules out speculation. |
+| A field for the size | Not built. Every send would change a label at the top, and so leave the local closure. |
+| **One cell per key, whose code is the count** | Chosen. A change of a count is a table on one field, and `BagCardinality` a sum over the cells. That search takes 1.1 s. |
+
+A quantifier reads only whether a cell is occupied, and a bound on the size is not tested after a step that cannot raise it. Cells are sorted by key. If their keys do not interleave, a fork over them has TLC's order, and needs no test that no element fails.
+
+A constructor or a filter over the domain evaluates its body on each content that an unread cell can have. If it keeps all, or removes all, the cell stays unread. The same reads only the elements that `{IF c THEN e ELSE x : x \in S}` changes.
+
+**Soundness.** The actual content is among those tried, and under that assumption the body has its real value. The other evaluations only add reads, or decide to read the cell. Values that were computed under an assumption end with its branch, and the enclosing parts become unread.
+After a failure the cell is read, and after a failure on a present key the definition runs. A key without a cell is absent if it is comparable with all that have one, and a step that adds it overflows.
+Of 24 specifications of `tests/differential/keyed.rs`, 21 reach the assumptions, 14 the sum of an edited bag, and 11 the image of a set. The tests catch a planted fault in each.
+
 ## What is missing
 
-A sequence is still one slot, so CCF gains nothing. A full overflow area still restarts the search. Bags do not run on sets.
+A sequence is still one slot, so CCF gains nothing. A full overflow area still restarts the search. On sets, a fold over a bag reads all its cells, and its tree then has a path per value: two random specifications exceeded the limits of trees and of memory so. The overflow search now notices such a read. Unless the bag has few values, the run stays flat, and names the formula.

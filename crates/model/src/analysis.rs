@@ -146,6 +146,7 @@ impl<'a> Analysis<'a> {
         };
         let empty_mask = vec![0; program.layout.get_word_count()].into();
         Description {
+            key_groupings: Vec::new(),
             rank_fields: None,
             overflow_failure: None,
             step_predicate_count: 0,

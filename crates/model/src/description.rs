@@ -20,6 +20,8 @@ pub struct Description {
     /// If given, these replace `fields` in the [rank](crate::convert_to_rank) of a state, because the
     /// checksum does not tell all states apart.
     pub rank_fields: Option<Vec<Field>>,
+    /// The sets of keys by which a search on sets may order the fields, the most promising first.
+    pub key_groupings: Vec<crate::KeyGrouping>,
     /// Empty, or per word its value if all reachable states share it. Some word has none.
     pub constant_words: Vec<Option<u64>>,
     /// Start state instances, in source order.

@@ -26,6 +26,8 @@ pub enum Selector {
     Code(u32),
     /// How many of the fields have a code other than 0.
     Occupancy(Range<u32>),
+    /// The sum of the weights of the codes of the fields from the given one on. The weights are by field and code.
+    Sum(u32, Arc<[Vec<u32>]>),
 }
 
 impl Selector {
@@ -33,6 +35,7 @@ impl Selector {
         match self {
             Self::Code(field) => *field..field + 1,
             Self::Occupancy(fields) => fields.clone(),
+            Self::Sum(first, weights) => *first..first + weights.len() as u32,
         }
     }
 }

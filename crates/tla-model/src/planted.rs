@@ -43,6 +43,12 @@ pub enum PlantedFault {
     UncomparedKeys,
     /// A fold skips the keys for which its operator uses the accumulator.
     SkippedKey,
+    /// A function is derived from a cell as if that could hold only its first entry.
+    UntestedContent,
+    /// The size of a bag with cells ignores the edits.
+    UnsummedEdit,
+    /// The image of a set lacks the elements that the map has changed.
+    DroppedImage,
     /// A guard is hoisted over conjuncts that no earlier rule evaluates.
     UncoveredGuard,
     /// The parts of a split conjunction lack its last conjunct.

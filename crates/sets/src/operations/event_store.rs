@@ -3,13 +3,10 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
-
 use super::label_step::LabelStep;
 use crate::store::Interner;
 use crate::term::{NO_LAYER, TermId, Terms};
-use crate::{Predicate, RuleSelection, SymbolicModel};
+use crate::{Predicate, RuleSelection};
 
 /// The actions from which event sets derive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -54,8 +51,6 @@ pub struct EventStore {
     pub(super) tables: Interner<SourceTable>,
     events: Interner<Events>,
     pub(super) dispatches: Interner<Dispatch>,
-    /// The terms of this space for the terms of the model.
-    imported: Mutex<FxHashMap<TermId, TermId>>,
     pub(super) heap_bytes: AtomicU64,
 }
 
@@ -65,7 +60,6 @@ impl EventStore {
             tables: Interner::new(1),
             events: Interner::new(shard_count),
             dispatches: Interner::new(shard_count),
-            imported: Mutex::default(),
             heap_bytes: 0.into(),
         }
     }
@@ -79,11 +73,6 @@ impl EventStore {
     #[inline(always)]
     pub fn get_events(&self, id: u32) -> &Events {
         self.events.get_value(id)
-    }
-
-    /// Returns the term of this space that equals `term` of `model`.
-    pub fn import_term(&self, model: &SymbolicModel, terms: &Terms, term: TermId) -> TermId {
-        import_term(&model.terms, terms, &mut self.imported.lock(), term)
     }
 
     /// Returns the event set of the top layer.
@@ -165,23 +154,4 @@ impl EventStore {
         let has_key = |events: &Events| (events.table, events.layer, &*events.residuals) == key;
         self.events.intern_value(key, has_key, create_events)
     }
-}
-
-fn import_term(
-    source: &Terms,
-    target: &Terms,
-    memo: &mut FxHashMap<TermId, TermId>,
-    term: TermId,
-) -> TermId {
-    if term.is_immediate() {
-        return term;
-    }
-    if let Some(&imported) = memo.get(&term) {
-        return imported;
-    }
-    let shape =
-        (source.get_shape(term)).map_operands(|operand| import_term(source, target, memo, operand));
-    let imported = target.create_term(shape);
-    memo.insert(term, imported);
-    imported
 }

@@ -41,18 +41,12 @@ fn list_rule_actions<'a>(
     tables: &Tables,
     rules: impl IntoIterator<Item = &'a RuleTerms>,
 ) -> Vec<TermId> {
-    let terms = &tables.memos.terms;
-    let actions = rules.into_iter().map(|rule| {
-        let mut writes = rule.writes.clone();
-        writes.sort_by_key(|write| terms.get_position(write.0).layer);
-        let writes = writes.iter().rfold(TermId::TRUE, |rest, &(field, value)| {
-            terms.create_term(Shape::Write(field, tables.import_term(value), rest))
-        });
-        terms.create_term(Shape::Guarded(tables.import_term(rule.fires), writes))
-    });
+    let mut actions = Vec::new();
+    for rule in rules {
+        tables.run_import(|importer| importer.import_rule(rule, &mut actions));
+    }
+    actions.retain(|&action| has_writes(&tables.memos.terms, action));
     actions
-        .filter(|&action| has_writes(terms, action))
-        .collect()
 }
 
 pub fn get_top_events(scope: &mut Scope, source: Source) -> u32 {

@@ -7,6 +7,7 @@ pub mod cores;
 pub mod counting;
 pub mod event_store;
 pub mod events;
+mod import;
 mod label_step;
 pub mod learning;
 pub mod saturation;

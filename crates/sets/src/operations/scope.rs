@@ -11,7 +11,8 @@ use rustc_hash::FxHashMap;
 use fleetcheck_model::{CancellationToken, memory_shares};
 
 use super::event_store::{EventStore, Source};
-use crate::plan::Layer;
+use super::import::{ImportCache, Importer};
+use crate::plan::{FieldParts, Layer};
 use crate::store::{Cache, Edge, Edges, NodeStore, Operation, Span, mix_bits};
 use crate::term::{Position, Substitution, TermId, Terms};
 use crate::{Plan, SetError, SetId, SetResult, SymbolicModel};
@@ -30,6 +31,7 @@ pub type Labels = smallvec::SmallVec<[u32; 16]>;
 pub struct Tables {
     pub model: Arc<SymbolicModel>,
     pub plan: Plan,
+    pub parts: FieldParts,
     pub layers: Vec<Layer>,
     pub nodes: NodeStore,
     pub memos: Memos,
@@ -42,7 +44,17 @@ pub struct Tables {
 impl Tables {
     /// Returns the term of this space that equals `term` of the model.
     pub fn import_term(&self, term: TermId) -> TermId {
-        (self.memos.events).import_term(&self.model, &self.memos.terms, term)
+        self.run_import(|importer| importer.import_term(term).0)
+    }
+
+    pub(super) fn run_import<T>(&self, import: impl FnOnce(&mut Importer) -> T) -> T {
+        import(&mut Importer {
+            source: &self.model.terms,
+            target: &self.memos.terms,
+            references: self.model.keyed_fields.get_references(self.parts.grouping),
+            parts: &self.parts,
+            cache: &mut self.memos.imported.lock(),
+        })
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -59,6 +71,7 @@ impl Tables {
 pub struct Memos {
     pub terms: Terms,
     pub events: EventStore,
+    imported: Mutex<ImportCache>,
     /// The cores that were closed last, with their sets. The planner samples them.
     pub recent_closures: Mutex<VecDeque<(Labels, SetId)>>,
     /// By the core and the set with which a closure began, the last superset that it is known to reach.
@@ -74,6 +87,7 @@ impl Memos {
         Self {
             terms: Terms::new(positions, shard_count),
             events: EventStore::new(shard_count),
+            imported: Mutex::default(),
             recent_closures: Mutex::default(),
             known_closures: RwLock::default(),
             results: Cache::new(memory_shares::SET_RESULTS.compute_bytes(memory_limit)),

@@ -1,10 +1,14 @@
 //! Estimates of what it costs to have one field above another, and far from it.
 
+use std::sync::Arc;
+
+use fleetcheck_model::KeyReference;
 use itertools::Itertools;
 use rustc_hash::FxHashSet;
 
 use super::sample::Sample;
 use crate::SymbolicModel;
+use crate::symbolic::KeyedFields;
 use crate::term::{Shape, TermId};
 
 /// Entry `[upper][lower]` is the cost per position between the two fields.
@@ -49,6 +53,10 @@ pub struct Affinities {
     guard: Matrix,
     /// The row is an input of a value that is written to the column.
     source: Matrix,
+    /// By grouping, the fields of its references that share a rule with their selector. Each comes with whether it is the
+    /// selector, or has one code in the sampled states in which that names no key.
+    dependent_fields: Vec<Vec<(u32, bool)>>,
+    keyed_fields: Arc<KeyedFields>,
 }
 
 impl Affinities {
@@ -80,12 +88,37 @@ impl Affinities {
                 );
             }
         }
+        let get_code =
+            |field: u32, state: &[u64]| model.fields[field as usize].get_code(state) as usize;
+        let list_dependents = |reference: &KeyReference| {
+            let selector = reference.selector;
+            let states = (sample.states.iter())
+                .filter(|it| reference.code_keys[get_code(selector, it)] == 0);
+            let is_reset = |field| states.clone().map(|it| get_code(field, it)).all_equal();
+            let fields = (reference.fields.iter())
+                .filter(|&&it| it == selector || footprint[selector as usize][it as usize] > 0.0);
+            Vec::from_iter(fields.map(|&it| (it, it == selector || is_reset(it))))
+        };
+        let groupings = model.keyed_fields.groupings.iter();
         Self {
+            dependent_fields: groupings
+                .map(|it| it.references.iter().flat_map(list_dependents).collect())
+                .collect(),
+            keyed_fields: model.keyed_fields.clone(),
             information: sample.compute_information(&model.fields),
             footprint,
             guard,
             source,
         }
+    }
+
+    /// Lists the fields that may gain from parts in `grouping`, or with `is_reset` only those that mean nothing without a key.
+    pub fn list_dependent_fields(&self, grouping: usize, is_reset: bool) -> Vec<u32> {
+        let fields = self.dependent_fields[grouping].iter();
+        fields
+            .filter(|it| it.1 || !is_reset)
+            .map(|it| it.0)
+            .collect()
     }
 
     /// Returns a field that shares rules with `field`, more probably one that shares many.
@@ -96,7 +129,7 @@ impl Affinities {
         weights.position_max_by(f32::total_cmp).unwrap_or(field)
     }
 
-    /// Combines the evidence with random weights.
+    /// Combines the evidence with random weights, for all fields that a plan can have.
     pub fn draw_costs(&self, random: &mut fastrand::Rng) -> Matrix {
         let weights = Weights::draw_weights(random);
         let field_count = self.information.len();
@@ -124,7 +157,31 @@ impl Affinities {
             }
         }
         normalize_costs(&mut costs);
-        costs
+        self.add_derived_costs(costs)
+    }
+
+    /// A part has the costs of its origin to the other fields of its key, and a tag to those without a key.
+    fn add_derived_costs(&self, costs: Matrix) -> Matrix {
+        let KeyedFields { groupings, added } = &*self.keyed_fields;
+        if added.is_empty() {
+            return costs;
+        }
+        let find_added = |field: usize| added.get(field.checked_sub(costs.len())?);
+        let get_cost = |upper: usize, lower: usize| {
+            let fields = [upper, lower].map(|field| (field, find_added(field)));
+            let get_keys = |grouping: usize| {
+                fields.map(|(field, added)| {
+                    added.map_or_else(|| groupings[grouping].field_keys[field], |it| it.key)
+                })
+            };
+            let keys = fields[0].1.or(fields[1].1).map(|it| get_keys(it.grouping));
+            let [upper, lower] =
+                fields.map(|(field, added)| added.map_or(field, |it| it.origin as usize));
+            f32::from(keys.is_none_or(|keys| keys[0] == keys[1])) * costs[upper][lower]
+        };
+        let count = costs.len() + added.len();
+        let list_row = |upper| Vec::from_iter((0..count).map(|lower| get_cost(upper, lower)));
+        (0..count).map(list_row).collect()
     }
 }
 

@@ -71,20 +71,17 @@ fn write_file(directory: &Path, path: &Path, content: &impl Serialize) -> std::i
 
 /// Returns the remembered plan that shares the most fields with `model`, and of those the latest.
 pub fn recall_plan(directory: &Path, model: &SymbolicModel) -> Option<RememberedPlan> {
-    let indexes = FxHashMap::from_iter(
-        model
-            .fields
-            .iter()
-            .map(|field| field.name.as_str())
-            .zip(0..),
-    );
+    let indexes = FxHashMap::from_iter(model.list_field_names().into_iter().zip(0..));
     let matches = list_files(directory).into_iter().filter_map(|path| {
         let (file, mut unused): (PlanFile, _) = (read_file(&path)?, indexes.clone());
         let find_fields = |layer: &Vec<String>| {
             Vec::from_iter(layer.iter().filter_map(|name| unused.remove(&**name)))
         };
         let layers = Vec::from_iter(file.layers.iter().map(find_fields));
-        let total_count = file.layers.iter().map(Vec::len).sum::<usize>() + unused.len();
+        let missing_count = unused
+            .values()
+            .filter(|&&it| model.find_added_field(it).is_none());
+        let total_count = file.layers.iter().map(Vec::len).sum::<usize>() + missing_count.count();
         let percentage = (100 * (indexes.len() - unused.len())).checked_div(total_count)?;
         let plan = RememberedPlan {
             key: layers.get(..file.key_layer_count)?.concat(),
@@ -104,7 +101,8 @@ pub fn store_hints(
     plan: &Plan,
     record: PlanRecord,
 ) -> std::io::Result<()> {
-    let get_name = |&field: &u32| model.fields[field as usize].name.clone();
+    let names = model.list_field_names();
+    let get_name = |&field: &u32| names[field as usize].to_owned();
     let file = PlanFile {
         layers: Vec::from_iter(
             plan.layers
@@ -114,7 +112,7 @@ pub fn store_hints(
         key_layer_count: plan.core_layer_count * usize::from(plan.has_key),
         record,
     };
-    let key = FxBuildHasher.hash_one(file.layers.iter().flatten().sorted().collect_vec());
+    let key = FxBuildHasher.hash_one(names[..model.fields.len()].iter().sorted().collect_vec());
     let path = directory.join(format!("{key:016x}.{PLAN_EXTENSION}"));
     std::fs::create_dir_all(directory)?;
     if let Some(learning) = &model.learning {

@@ -25,11 +25,14 @@ impl Generator<'_> {
         }
     }
 
-    /// Returns a plan from the static costs alone.
+    /// Returns a plan from the static costs alone. It has no parts.
     pub fn create_plan(&mut self) -> Plan {
-        let costs = self.affinities.draw_costs(&mut self.random);
-        let effort = costs.len().min(MAX_EFFORT_FIELD_COUNT);
-        let mut forward = Arrangement::new(&costs, (0..costs.len()).collect());
+        let (costs, count) = (
+            self.affinities.draw_costs(&mut self.random),
+            self.model.fields.len(),
+        );
+        let effort = count.min(MAX_EFFORT_FIELD_COUNT);
+        let mut forward = Arrangement::new(&costs, (0..count).collect());
         forward.improve_order(6 * effort, &mut self.random);
         let mut reversed = Arrangement::new(&costs, forward.order.iter().rev().copied().collect());
         forward.improve_order(effort, &mut self.random);
@@ -44,8 +47,11 @@ impl Generator<'_> {
     /// Returns `layers`, with each field that they lack at its best position.
     pub fn complete_plan(&mut self, mut layers: Vec<Vec<u32>>) -> Plan {
         let costs = self.affinities.draw_costs(&mut self.random);
+        let required = self.model.list_required_fields(&layers.concat());
+        (layers.iter_mut()).for_each(|layer| layer.retain(|field| required.contains(field)));
         let mut order = Vec::from_iter(layers.iter().flatten().map(|&field| field as usize));
-        let missing = Vec::from_iter((0..costs.len()).filter(|field| !order.contains(field)));
+        let required = required.into_iter().map(|field| field as usize);
+        let missing = Vec::from_iter(required.filter(|field| !order.contains(field)));
         order.extend(&missing);
         let mut arrangement = Arrangement::new(&costs, order);
         for field in missing.iter().chain(&missing) {
@@ -87,9 +93,10 @@ impl Generator<'_> {
                 let source = random.usize(..layers.len());
                 let block = draw_block(layers[source].len(), 2, random);
                 let moved = Vec::from_iter(layers[source].drain(block));
-                let related =
-                    self.affinities
-                        .draw_related_field(moved[0] as usize, random) as u32;
+                let related = self
+                    .affinities
+                    .draw_related_field(self.model.get_origin(moved[0]) as usize, random)
+                    as u32;
                 let target = layers.iter().position(|layer| layer.contains(&related));
                 let target = target.filter(|&target| target != source);
                 let target = target.unwrap_or_else(|| random.usize(..layers.len()));
@@ -119,8 +126,7 @@ impl Generator<'_> {
     /// of two such fields multiply.
     fn separate_wide_fields<'b>(&self, layer: &'b [u32]) -> Vec<&'b [u32]> {
         let is_wide = |&field: &u32| {
-            self.model.version.is_some()
-                && self.model.fields[field as usize].width >= WIDE_FIELD_BITS
+            self.model.version.is_some() && self.model.get_width(field) >= WIDE_FIELD_BITS
         };
         let mut has_wide_field = layer.first().is_some_and(is_wide);
         let parts = layer
@@ -142,9 +148,11 @@ impl Generator<'_> {
     }
 
     /// Cuts an order where the load is low, into layers of a few bits of entropy.
-    fn cut_layers(&mut self, arrangement: &Arrangement) -> Plan {
+    pub(super) fn cut_layers(&mut self, arrangement: &Arrangement) -> Plan {
         let layer_bits = [-1.0, 0.0, 2.0][self.random.usize(..3)];
-        let (order, information) = (&arrangement.order, &self.affinities.information);
+        let fields = Vec::from_iter(arrangement.order.iter().map(|&field| field as u32));
+        let order = &Vec::from_iter(fields.iter().map(|&it| self.model.get_origin(it) as usize));
+        let information = &self.affinities.information;
         let mean_load = (arrangement.objective / order.len() as f32).max(1e-6);
         let list_costs = |end: usize| {
             let mut entropy = 0.0;
@@ -156,7 +164,6 @@ impl Generator<'_> {
                 node_cost + 0.3 * ((entropy - layer_bits) * 0.7_f32).exp2()
             })
         };
-        let fields = Vec::from_iter(order.iter().map(|&field| field as u32));
         self.fit_layers(&partition_fields(self.model, &fields, list_costs))
     }
 }
@@ -173,7 +180,7 @@ pub fn partition_fields<I: Iterator<Item = f32>>(
     for end in 1..=fields.len() {
         let mut width = 0;
         let starts = (0..end).rev().take_while(|&start| {
-            width += model.fields[fields[start] as usize].width;
+            width += model.get_width(fields[start]);
             width <= MAX_LAYER_WIDTH
         });
         let costs =

@@ -8,6 +8,7 @@ use rustc_hash::FxHashSet;
 
 use super::key::KeyStep;
 use super::probe::Probe;
+use crate::plan::FieldParts;
 use crate::store::mix_bits;
 use crate::{Plan, SymbolicModel};
 
@@ -47,11 +48,11 @@ pub fn split_core(
     let target = (share * sample.len() as f64) as usize;
     let mut hashes = vec![0; sample.len()];
     let mut layers = plan.layers.clone();
-    let mut split = None;
+    let (mut split, parts) = (None, FieldParts::new(model, &layers));
     'search: for (index, layer) in layers.iter().enumerate() {
         for (position, &field) in layer.iter().enumerate() {
             split = Some((index, position));
-            if FxHashSet::from_iter(&hashes).len() >= target {
+            if FxHashSet::from_iter(&hashes).len() >= target || !parts.is_whole(field) {
                 break 'search;
             }
             for (hash, state) in hashes.iter_mut().zip(sample) {

@@ -276,7 +276,7 @@ impl Diagram {
             let mut level = Level::clone(level);
             while let [field, _, ..] = level.fields[..] {
                 let upper;
-                [upper, level] = level.split_first_field(model.fields[field as usize].width);
+                [upper, level] = level.split_first_field(model.get_width(field));
                 levels.push(upper);
             }
             let level = level.remove_constant_nodes(&mut levels);
@@ -293,7 +293,7 @@ impl Diagram {
         let merge_layer = |layer: &Vec<u32>| {
             let parts = Vec::from_iter(levels.by_ref().take(layer.len()).cloned());
             let merged = parts.into_iter().rev().reduce(|lower, upper| {
-                let width = model.fields[upper.fields[0] as usize].width;
+                let width = model.get_width(upper.fields[0]);
                 upper.merge_level(width, &lower).into()
             });
             merged.expect("a layer has a field")

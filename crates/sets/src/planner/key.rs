@@ -172,6 +172,7 @@ fn list_candidates(tables: &Tables) -> Vec<Candidate> {
     let count_codes = |field: u32| model.terms.get_position(field).max_code as usize + 1;
     let mut fields = Vec::from_iter((0..model.fields.len() as u32).filter(|&field| {
         count_codes(field) <= MAX_CODE_COUNT
+            && tables.parts.is_whole(field)
             && model
                 .estimate_cycle_classes()
                 .is_frozen(&model.fields[field as usize])

@@ -103,6 +103,7 @@ pub fn search_plans(
         .draw_costs(&mut fastrand::Rng::with_seed(0));
     let compute_penalty = |plan: &Plan| {
         let order = plan.layers.iter().flatten().map(|&field| field as usize);
+        let order = order.filter(|&field| field < generator.model.fields.len());
         STATIC_COST_WEIGHT
             * f64::from(
                 Arrangement::new(&costs, order.collect())
@@ -132,11 +133,11 @@ pub fn search_plans(
             && !setup.stop.is_cancelled()
         {
             // New plans come first, and variations of the best one later.
+            let parent = plan_search.best_plan.lock().plan.clone();
             let plan = if generator.random.f32() < 1.2 * remaining.div_duration_f32(duration) - 0.2
             {
-                generator.create_plan()
+                generator.create_challenger(&parent)
             } else {
-                let parent = plan_search.best_plan.lock().plan.clone();
                 generator.mutate_plan(&parent)
             };
             let penalty = compute_penalty(&plan);

@@ -31,6 +31,8 @@ const BYTES_PER_WORK: u64 = 12;
 /// The core of a probe is the prefix for this many threads. It spreads the probe over the top layers.
 pub const PROBE_THREAD_COUNT: usize = 2;
 const MAX_PROBE_COUNT: usize = 8;
+/// Probes of equally good orders differ by about this factor, because some meet the easy states first.
+const MIN_KEYED_LEAD: u128 = 16;
 const LARGE_SUBMODEL_FACTOR: f64 = 3.0;
 /// The sizes of the submodels that precede a first plan search, relative to those of the plan search, each with
 /// the nominal rate below which no larger size is tried.
@@ -184,6 +186,28 @@ impl<'a> Round<'a> {
         probes.min_by_key(|(_, probe)| {
             (!probe.is_complete()).then(|| Reverse(probe.get_rate() as u128))
         })
+    }
+
+    /// Returns a plan with parts and its probe, if that finds far more states than `rival`. That has done the first of `works`.
+    pub fn find_keyed_plan(&self, rival: &mut Probe, works: [u64; 2]) -> Option<(Plan, Probe)> {
+        (!rival.is_complete()).then_some(())?;
+        let plans = self.create_generator(0).list_keyed_plans();
+        let probes = plans.into_par_iter().map(|plan| {
+            let mut probe = self.create_probe(&plan);
+            probe.search_states(works[0]);
+            (plan, probe)
+        });
+        let (plan, mut probe) = probes.max_by_key(|(_, probe)| probe.state_count)?;
+        if probe.state_count > rival.state_count {
+            probe.search_states(works[1]);
+            rival.search_states(works[1]);
+        }
+        let counts = [probe.state_count, rival.state_count];
+        tracing::debug!(
+            ?counts,
+            "compared the probes of plans with and without parts"
+        );
+        (counts[0] / MIN_KEYED_LEAD > counts[1]).then_some((plan, probe))
     }
 
     /// Returns a new order under which a probe finds all states with `work`, with that probe.

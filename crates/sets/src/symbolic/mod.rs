@@ -4,6 +4,7 @@ mod commands;
 mod cycles;
 mod execution;
 mod flow;
+mod keyed_fields;
 mod learned;
 mod obstacle;
 mod slices;
@@ -17,7 +18,9 @@ use fleetcheck_model::{CancellationToken, Field, PropertyKind, ScalarsetLayout, 
 pub use self::commands::RuleTerms;
 use self::commands::{ConditionTerms, Translator};
 pub use self::cycles::CycleClasses;
+pub use self::keyed_fields::{AddedField, KeyedFields};
 use self::learned::{Learning, Version};
+pub use self::learned::{create_table, list_runs};
 pub use self::obstacle::Obstacle;
 use self::obstacle::check_field_count;
 use self::slices::Slices;
@@ -80,6 +83,7 @@ pub struct SymbolicModel {
     pub(crate) terms: Arc<Terms>,
     /// The [slices](list_slices) of the state.
     pub(crate) fields: Vec<Field>,
+    pub(crate) keyed_fields: Arc<KeyedFields>,
     pub(crate) word_count: usize,
     pub(crate) rules: Vec<RuleTerms>,
     /// Per invariant instance, the conditions under which it is violated.
@@ -131,6 +135,7 @@ impl SymbolicModel {
                 symmetry::list_row_inversions(&terms, &slices, layout)
             }),
             fields: slices.fields.clone(),
+            keyed_fields: Arc::default(),
             word_count: program.layout.get_word_count(),
             cover_count: program.covers.len(),
             fairness_rules: (program.fairness.iter().map(|entry| entry.rules.clone())).collect(),
@@ -159,6 +164,47 @@ impl SymbolicModel {
             );
         }
         Ok(())
+    }
+
+    /// Returns the description of `field` of a plan, unless it is one of the model.
+    pub(crate) fn find_added_field(&self, field: u32) -> Option<&AddedField> {
+        (self.keyed_fields.added).get((field as usize).checked_sub(self.fields.len())?)
+    }
+
+    /// Returns the field of the model that `field` of a plan is, or is derived from.
+    pub(crate) fn get_origin(&self, field: u32) -> u32 {
+        self.find_added_field(field).map_or(field, |it| it.origin)
+    }
+
+    /// `field` is one of a plan.
+    pub(crate) fn get_width(&self, field: u32) -> u32 {
+        (self.find_added_field(field))
+            .map_or_else(|| self.fields[field as usize].width, |it| it.width)
+    }
+
+    /// Lists the added fields of `grouping` whose origin satisfies `has_parts`.
+    pub(crate) fn list_added_fields(
+        &self,
+        grouping: usize,
+        has_parts: impl Fn(u32) -> bool,
+    ) -> Vec<u32> {
+        let added = (self.fields.len() as u32..).zip(&self.keyed_fields.added);
+        let selected = added.filter(|(_, it)| it.grouping == grouping && has_parts(it.origin));
+        selected.map(|it| it.0).collect()
+    }
+
+    /// Lists the fields that a valid plan has if it has `fields`, and only the grouping of their first added one.
+    pub(crate) fn list_required_fields(&self, fields: &[u32]) -> Vec<u32> {
+        let added = Vec::from_iter(fields.iter().filter_map(|&it| self.find_added_field(it)));
+        let has_parts = |origin| added.iter().any(|it| it.origin == origin);
+        let added = self.list_added_fields(added.first().map_or(0, |it| it.grouping), has_parts);
+        (0..self.fields.len() as u32).chain(added).collect()
+    }
+
+    /// Lists the names of all fields that a plan can have.
+    pub(crate) fn list_field_names(&self) -> Vec<&str> {
+        let added = self.keyed_fields.added.iter().map(|it| &*it.name);
+        (self.fields.iter().map(|it| &*it.name).chain(added)).collect()
     }
 
     /// Returns the number of permutations in the symmetry group; 1 without symmetry.

@@ -8,6 +8,7 @@ use fleetcheck_tla::{Binder, Builtin};
 use super::Evaluator;
 use super::binders::{Bounds, apply_operator, is_candidate};
 use super::branches::{collect_elements, record_hits, run_branches, test_nested};
+use super::cell_edits::map_entries;
 use super::set_operators::MAX_TESTED_ELEMENT_COUNT;
 use super::speculation::Optimization;
 use crate::code::nodes::remove_caches;
@@ -17,6 +18,7 @@ use crate::fault::{Fallible, Fault, require};
 use crate::layout::get_keys;
 use crate::lazy::StateReader;
 use crate::lazy::bags::{self, Entries};
+use crate::lazy::cells::find_bag_cells;
 use crate::lazy::projection::{self, add_edit, find_item, remove_key};
 use crate::memo::ElementList;
 use crate::planted::PlantedFault;
@@ -43,13 +45,12 @@ pub(super) fn evaluate_operator(
     let shortcut = |evaluator: &mut Evaluator| {
         let mut left = evaluator.evaluate_lazily(&operands[0])?;
         if operator == BagOperator::Cardinality {
-            require(bags::find_bag(&evaluator.reader, left).is_some())?;
             let size = bags::measure_bag(&mut evaluator.reader, left, true)?;
             return Ok(size.map(|size| evaluator.get_store().create_integer(size as i32)));
         }
         let mut right = evaluator.evaluate_lazily(&operands[1])?;
         let reader = &mut evaluator.reader;
-        if operator == BagOperator::Sum && bags::find_bag(reader, left).is_none() {
+        if operator == BagOperator::Sum && !bags::is_bag(reader, left) {
             (left, right) = (right, left);
         }
         require(bags::has_positive_counts(reader, left))?;
@@ -77,7 +78,10 @@ fn add_counts(
         require(term > 0)?;
         let old = match find_item(reader, bag, key)? {
             Value::NONE => 0,
-            count => reader.get_store().get_integer(count)?,
+            count => {
+                let count = reader.force_value(count)?;
+                reader.get_store().get_integer(count)?
+            }
         };
         let new = old.checked_add(if is_sum { term } else { -term });
         bag = match new.ok_or(Fault::Evaluation)? {
@@ -85,7 +89,7 @@ fn add_counts(
                 let count = reader.get_store().create_integer(new);
                 add_edit(reader, bag, key, count)?
             }
-            _ if old > 0 && !PlantedFault::KeptKey.is_planted() => remove_key(reader, bag, key),
+            _ if old > 0 && !PlantedFault::KeptKey.is_planted() => remove_key(reader, bag, key)?,
             _ => bag,
         };
     }
@@ -110,7 +114,7 @@ pub(super) fn update_keys(
             bag = match (find_item(reader, bag, key)? == Value::NONE, is_union) {
                 // Only the domain is used, so any item will do.
                 (true, true) => add_edit(reader, bag, key, Value::TRUE)?,
-                (false, false) => remove_key(reader, bag, key),
+                (false, false) => remove_key(reader, bag, key)?,
                 _ => bag,
             };
         }
@@ -140,9 +144,6 @@ pub(super) fn construct_bag(
         require(may_be_keys(keys))?;
         let keys = evaluator.evaluate_lazily(keys)?;
         let domain_bag = bags::find_key_bag(&evaluator.reader, keys).ok_or(Fault::Evaluation)?;
-        let shape = bags::find_bag(&evaluator.reader, domain_bag).expect("the value is a bag");
-        let part = Value::from_part(shape);
-        let mut edits = bags::list_edits(&evaluator.reader, domain_bag);
         let compute_item = |evaluator: &mut Evaluator, key| {
             if let Some((register, test)) = filter
                 && !evaluator.bind_register(register, key, |it| it.evaluate_condition(test))?
@@ -151,8 +152,24 @@ pub(super) fn construct_bag(
             }
             evaluator.bind_register(register, key, |it| it.evaluate(body))
         };
-        let source = find_copied_bag(evaluator, register, body)?
-            .filter(|&it| filter.is_none() && bags::find_bag(&evaluator.reader, it) == Some(shape));
+        let source = find_copied_bag(evaluator, register, body)?.filter(|_| filter.is_none());
+        if let Some(cells) = find_bag_cells(&evaluator.reader, domain_bag) {
+            let source = source.and_then(|it| find_bag_cells(&evaluator.reader, it));
+            let is_copied = |evaluator: &Evaluator, index| {
+                let reader = &evaluator.reader;
+                source.is_some_and(|it| {
+                    it.shape == cells.shape && it.get_cell(reader, index).is_lazy()
+                })
+            };
+            let cells = map_entries(evaluator, cells, &is_copied, &|it, key, _| {
+                compute_item(it, key)
+            })?;
+            return Ok(cells.map(|it| it.into_value(&mut evaluator.reader)));
+        }
+        let shape = bags::find_bag(&evaluator.reader, domain_bag).ok_or(Fault::Evaluation)?;
+        let part = Value::from_part(shape);
+        let mut edits = bags::list_edits(&evaluator.reader, domain_bag);
+        let source = source.filter(|&it| bags::find_bag(&evaluator.reader, it) == Some(shape));
         let other_keys = match source {
             Some(_) if PlantedFault::IgnoredSourceEdits.is_planted() => Entries::new(),
             Some(source) => bags::list_edits(&evaluator.reader, source),
@@ -181,7 +198,7 @@ pub(super) fn construct_bag(
         let mut result = domain_bag;
         for (key, _) in edits.into_iter().filter(|edit| edit.1 != Value::NONE) {
             result = match compute_item(evaluator, key)? {
-                Value::NONE => remove_key(&mut evaluator.reader, result, key),
+                Value::NONE => remove_key(&mut evaluator.reader, result, key)?,
                 item => add_edit(&mut evaluator.reader, result, key, item)?,
             };
         }

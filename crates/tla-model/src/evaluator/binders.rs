@@ -10,7 +10,7 @@ use super::branches::{
     collect_elements, confirm, find_recorded_cells, test_any_element, test_each_element,
     test_nested,
 };
-use super::filters::filter_lazily;
+use super::filters::{filter_lazily, map_lazily};
 use super::speculation::Optimization;
 use super::validation::{evaluate_validated, validate_bounds};
 use crate::code::nodes::remove_caches;
@@ -18,6 +18,7 @@ use crate::code::order_sites::remove_scopes;
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, MAX_SET_SIZE};
 use crate::lazy::bags::find_unread_keys;
+use crate::lazy::projection::find_keys;
 use crate::lazy::sets as lazy_sets;
 use crate::value::{Value, sets};
 
@@ -388,6 +389,19 @@ pub(super) fn evaluate_domain(evaluator: &mut Evaluator, bounds: &Bounds) -> Fal
     evaluator.create_product(indexes, &factors)
 }
 
+/// Whether `body` is a conditional with `register` as a branch.
+fn may_keep_element(body: &Node, register: Register) -> bool {
+    match &body.kind {
+        NodeKind::Scope(_, inner) | NodeKind::Deferred(_, inner) => {
+            may_keep_element(inner, register)
+        }
+        NodeKind::Builtin(Builtin::If, operands) => {
+            (operands[1..].iter()).any(|it| may_keep_element(it, register))
+        }
+        kind => matches!(*kind, NodeKind::Local(it) if it == register),
+    }
+}
+
 fn evaluate_comprehension(
     evaluator: &mut Evaluator,
     binder: Binder,
@@ -398,6 +412,20 @@ fn evaluate_comprehension(
         && let Some(bag) = bags::construct_bag(evaluator, (*register, set), body)?
     {
         return Ok(bag);
+    }
+    if let (Binder::Map, [(register, set)]) = (binder, bounds)
+        && evaluator.reader.reads_single_slots
+        && may_keep_element(body, *register)
+    {
+        let set = evaluator.evaluate_lazily(set)?;
+        let map = |it: &mut Evaluator, element| {
+            it.bind_register(*register, element, |it| it.evaluate(body))
+        };
+        if find_keys(&evaluator.reader, set).is_none()
+            && let Some(image) = map_lazily(evaluator, set, &map)?
+        {
+            return Ok(image);
+        }
     }
     let start = evaluator.get_store().stack.len();
     find_binding(evaluator, bounds, &mut |evaluator| {

@@ -3,12 +3,18 @@
 //! The tree of `s' = {x \in s : P(x)}` then has no path for each value of `s`. The tests cost too
 //! much for a flat search, so only a learner makes them.
 
+use fleetcheck_tla::Builtin;
+
 use super::Evaluator;
 use super::binders::filter_values;
+use super::cell_edits::map_entries;
+use super::set_operators::update_lazily;
 use super::speculation::Optimization;
 use crate::fault::Fallible;
-use crate::lazy::cells::{Cells, find_cells};
+use crate::lazy::cells::{Cells, find_bag_cells, find_cells};
+use crate::lazy::projection::{find_keys, get_keys};
 use crate::lazy::sets::{SetPart, find_set_part, update_part};
+use crate::planted::PlantedFault;
 use crate::value::{Value, sets};
 
 /// Returns the lazy subset of the lazy `set` that satisfies `test`, or `None` if `set` must be read.
@@ -30,6 +36,16 @@ pub(super) fn filter_lazily(
             .run_speculation(Optimization::AbsentValues, |it| {
                 filter_cells(it, cells, test)
             }),
+        _ if let Some(cells) = find_keys(reader, set).and_then(|it| find_bag_cells(reader, it)) => {
+            let map_item = |it: &mut Evaluator, key, item| {
+                test(it, key).map(|is_kept| if is_kept { item } else { Value::NONE })
+            };
+            let filter = |it: &mut Evaluator| map_entries(it, cells, &|_, _| false, &map_item);
+            (evaluator.attempt_evaluation(filter).transpose()).map(|cells| {
+                let function = cells?.into_value(&mut evaluator.reader);
+                get_keys(&mut evaluator.reader, function)
+            })
+        }
         _ => return Ok(None),
     };
     match result {
@@ -37,6 +53,36 @@ pub(super) fn filter_lazily(
         Some(Err(fault)) if evaluator.is_recoverable(fault) => Ok(None),
         result => result.transpose(),
     }
+}
+
+/// Returns the lazy image of the lazy `set` under `map`, and reads only whether it has the elements that `map` changes.
+/// Returns `None` if `set` must be read.
+pub(super) fn map_lazily(
+    evaluator: &mut Evaluator,
+    set: Value,
+    map: &impl Fn(&mut Evaluator, Value) -> Fallible<Value>,
+) -> Fallible<Option<Value>> {
+    let is_changed = |it: &mut Evaluator, element| Ok(map(it, element)? != element);
+    let Some(changed) = filter_lazily(evaluator, set, &is_changed)? else {
+        return Ok(None);
+    };
+    let Some(kept) = filter_lazily(evaluator, set, &|it, element| Ok(!is_changed(it, element)?))?
+    else {
+        return Ok(None);
+    };
+    let changed = evaluator.reader.force_value(changed)?;
+    let start = evaluator.get_store().stack.len();
+    for index in 0..evaluator.get_store().get_items(changed).len() {
+        let element = evaluator.get_store().get_items(changed)[index];
+        let image = map(evaluator, element)?;
+        (evaluator.get_store().stack)
+            .extend((!PlantedFault::DroppedImage.is_planted()).then_some(image));
+    }
+    let Ok(images) = sets::finish_checked_set(evaluator.get_store(), start) else {
+        evaluator.get_store().stack.truncate(start);
+        return Ok(None);
+    };
+    update_lazily(&mut evaluator.reader, Builtin::Union, kept, images)
 }
 
 fn filter_flags(

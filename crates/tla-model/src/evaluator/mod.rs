@@ -9,6 +9,7 @@ mod binders;
 pub mod branches;
 mod builtins;
 mod calls;
+mod cell_edits;
 mod filters;
 mod guards;
 mod handlers;

@@ -139,16 +139,7 @@ pub(super) fn combine_sets(
     }
     let reader = &mut evaluator.reader;
     if builtin != Builtin::Intersection
-        && let Some(part) = lazy::sets::find_set_part(reader, left)
-    {
-        let operand = reader.force_value(right)?;
-        if lazy::sets::are_comparable(reader, part, operand)? {
-            return lazy::sets::update_part(reader, part, operand, builtin == Builtin::Union);
-        }
-    }
-    if builtin != Builtin::Intersection
-        && let Some(cells) = find_cells(reader, left).filter(|cells| cells.is_set)
-        && let Some(result) = update_cells(reader, builtin, cells, right)?
+        && let Some(result) = update_lazily(reader, builtin, left, right)?
     {
         return Ok(result);
     }
@@ -186,6 +177,26 @@ fn restrict_by_membership(
             store.finish_sorted_set(store.stack.len() - elements.len()),
         ))
     })
+}
+
+/// Returns the union or the difference of two lazy sets, unless that must read all of `left`.
+pub(super) fn update_lazily(
+    reader: &mut StateReader,
+    builtin: Builtin,
+    left: Value,
+    right: Value,
+) -> Fallible<Option<Value>> {
+    if let Some(part) = lazy::sets::find_set_part(reader, left) {
+        let operand = reader.force_value(right)?;
+        if lazy::sets::are_comparable(reader, part, operand)? {
+            return lazy::sets::update_part(reader, part, operand, builtin == Builtin::Union)
+                .map(Some);
+        }
+    }
+    match find_cells(reader, left).filter(|cells| cells.is_set) {
+        Some(cells) => update_cells(reader, builtin, cells, right),
+        None => Ok(None),
+    }
 }
 
 /// Returns `None` unless each element of the lazy set `operand` has one of `cells`.

@@ -11,10 +11,10 @@ use itertools::Itertools;
 use super::generalization::generalize_values;
 use crate::fault::{Fallible, Fault};
 use crate::value::functions::merge_functions;
-use crate::value::sets::{create_singleton, finish_checked_set};
+use crate::value::sets::{check_absent, create_singleton, finish_checked_set};
 use crate::value::{Kind, Store, Value};
 
-const MAX_CELL_COUNT: usize = 256;
+const MAX_CELL_COUNT: usize = 1024;
 /// Records of one type share cells only if they would otherwise need more than this many.
 const MAX_UNSHARED_CELL_COUNT: usize = 12;
 /// Bounds on the predicted cells and records of one type, unless the samples come close to them.
@@ -31,6 +31,12 @@ pub struct CellMap {
     cell_indexes: Vec<usize>,
     /// By cell.
     pub cell_keys: Vec<Vec<Value>>,
+    /// The keys of each cell precede those of the next.
+    pub is_ordered: bool,
+    /// It is a function whose keys are records or tuples.
+    pub is_bag: bool,
+    /// It is a function, and every item in the dictionaries is a positive integer.
+    pub is_positive: bool,
 }
 
 /// Returns the keys of the set or function `value`.
@@ -59,11 +65,12 @@ pub fn create_checked_set(
 
 impl CellMap {
     /// Returns `None` if `cell_keys` has too many cells or incomparable keys.
-    pub fn new(store: &mut Store, empty: Value, cell_keys: Vec<Vec<Value>>) -> Option<Self> {
+    pub fn new(store: &mut Store, empty: Value, mut cell_keys: Vec<Vec<Value>>) -> Option<Self> {
         (1..=MAX_CELL_COUNT)
             .contains(&cell_keys.len())
             .then_some(())?;
         let keys = create_checked_set(store, cell_keys.iter().flatten().copied())?;
+        cell_keys.sort_by_cached_key(|it| store.find_element(keys, *it.first()?));
         let mut cell_indexes = vec![0; store.get_items(keys).len()];
         for (cell, own_keys) in cell_keys.iter().enumerate() {
             for &key in own_keys {
@@ -73,6 +80,9 @@ impl CellMap {
         Some(Self {
             empty,
             keys,
+            is_ordered: cell_indexes.is_sorted(),
+            is_bag: false,
+            is_positive: false,
             cell_indexes,
             cell_keys,
         })
@@ -84,6 +94,11 @@ impl CellMap {
 
     pub fn find_cell(&self, store: &Store, key: Value) -> Option<usize> {
         Some(self.cell_indexes[store.find_element(self.keys, key)?])
+    }
+
+    /// Whether `key` has no cell, and is comparable with all keys that have one.
+    pub fn excludes_key(&self, store: &Store, key: Value) -> bool {
+        self.find_cell(store, key).is_none() && check_absent(store, key, self.keys).is_ok()
     }
 
     /// Returns the cell of `key`, which must be empty in `cells`.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::StateReader;
+use super::cells::find_bag_cells;
 use super::projection::{find_edit, find_keys, read_projection};
 use crate::fault::{Fallible, Fault, require};
 use crate::layout::{BAG_SCALAR_COUNT, BagMap, Bits, Layout, ShapeKind, get_keys, list_bits};
@@ -25,17 +26,29 @@ pub fn find_bag_part(reader: &StateReader, value: Value) -> Option<usize> {
 
 /// Returns the shape of the bag part of which `value` is an edit, or which it is.
 #[inline]
-pub fn find_bag(reader: &StateReader, mut value: Value) -> Option<usize> {
+pub fn find_bag(reader: &StateReader, value: Value) -> Option<usize> {
+    find_bag_part(reader, remove_edits(reader, value))
+}
+
+#[inline]
+fn remove_edits(reader: &StateReader, mut value: Value) -> Value {
     while let Some(edit) = find_edit(reader, value) {
         value = edit.base;
     }
-    find_bag_part(reader, value)
+    value
+}
+
+/// Whether `value` is a bag with flags or with cells, or an edit of one.
+#[inline]
+pub fn is_bag(reader: &StateReader, value: Value) -> bool {
+    let base = remove_edits(reader, value);
+    find_bag_part(reader, base).is_some() || find_bag_cells(reader, base).is_some()
 }
 
 /// Returns the bag whose domain the lazy `set` is.
 #[inline]
 pub fn find_key_bag(reader: &StateReader, set: Value) -> Option<Value> {
-    find_keys(reader, set).filter(|&function| find_bag(reader, function).is_some())
+    find_keys(reader, set).filter(|&function| is_bag(reader, function))
 }
 
 /// Returns the shape of the bag part whose domain `set` is, if the current path has not read it.
@@ -180,13 +193,18 @@ pub(super) fn force_part(reader: &mut StateReader, shape: usize) -> Fallible<Val
 }
 
 /// Returns the sum of the counts of `bag` if `is_weighted`, and otherwise the number of its keys. Returns `None`
-/// if a count is not positive or the sum is too large for a query.
+/// if no query can tell, as for a count that is not positive.
 pub fn measure_bag(
     reader: &mut StateReader,
     bag: Value,
     is_weighted: bool,
 ) -> Fallible<Option<u32>> {
-    let shape = find_bag(reader, bag).expect("the value is a bag");
+    let Some(shape) = find_bag(reader, bag) else {
+        return match find_bag_cells(reader, bag) {
+            Some(cells) if is_weighted => cells.sum_items(reader),
+            _ => Ok(None),
+        };
+    };
     if is_weighted && !has_positive_counts(reader, bag) {
         return Ok(None);
     }
@@ -214,7 +232,9 @@ pub fn has_positive_counts(reader: &StateReader, bag: Value) -> bool {
     let store = &reader.inputs.codec.store;
     let is_positive =
         |count| count == Value::NONE || store.get_integer(count).is_ok_and(|it| it > 0);
-    find_bag(reader, bag).is_some_and(|shape| get_map(reader.get_layout(), shape).is_positive)
+    let cells = find_bag_cells(reader, remove_edits(reader, bag));
+    (find_bag(reader, bag).is_some_and(|shape| get_map(reader.get_layout(), shape).is_positive)
+        || cells.is_some_and(|it| it.has_positive_items(reader)))
         && list_edits(reader, bag).iter().all(|it| is_positive(it.1))
 }
 

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use super::bags::list_edits;
 use super::{LazyValue, StateReader};
-use crate::fault::Fallible;
+use crate::fault::{Fallible, Fault};
 use crate::layout::{CellMap, ShapeKind, create_entry, get_keys};
-use crate::memo::Query;
+use crate::memo::{Query, Stamp};
+use crate::planted::PlantedFault;
 use crate::value::Value;
 
 /// A part with cells, or a lazy value that replaces some of them.
@@ -49,6 +51,12 @@ pub fn find_key_cells(reader: &StateReader, set: Value) -> Option<Cells> {
         Some(LazyValue::Keys(function)) => find_cells(reader, function),
         _ => find_cells(reader, set).filter(|cells| cells.is_set),
     }
+}
+
+/// Returns the cells of `function` if it is a bag.
+#[inline]
+pub fn find_bag_cells(reader: &StateReader, function: Value) -> Option<Cells> {
+    find_cells(reader, function).filter(|cells| cells.get_map(reader).is_bag)
 }
 
 impl Cells {
@@ -117,7 +125,14 @@ impl Cells {
     pub(super) fn force_value(self, reader: &mut StateReader) -> Fallible<Value> {
         let cells = (0..self.count_cells(reader)).map(|index| self.read_cell(reader, index));
         let cells = cells.collect::<Fallible<Vec<_>>>()?;
+        self.record_whole_read(reader);
         Ok(Arc::clone(self.get_map(reader)).merge_cells(reader.get_store(), &cells))
+    }
+
+    pub(super) fn record_whole_read(self, reader: &mut StateReader) {
+        if self.get_map(reader).is_bag && reader.recorder.is_recording() {
+            reader.whole_bag = Some(self.shape % reader.get_layout().count_shapes());
+        }
     }
 
     /// Tests whether the lazy `cell` has a key, without reading which.
@@ -157,6 +172,13 @@ impl Cells {
             return Ok(cells.list_cells(reader));
         }
         let map = Arc::clone(self.get_map(reader));
+        // A key without a cell stays an edit. That overflows whatever the cells hold.
+        let is_added = |&(key, item): &(Value, Value)| {
+            item != Value::NONE && map.find_cell(&reader.inputs.codec.store, key).is_none()
+        };
+        if list_edits(reader, value).iter().any(is_added) {
+            return Err(Fault::Overflow);
+        }
         let Some(domain) = reader.find_domain(value).filter(|_| !self.is_set) else {
             let value = reader.force_value(value)?;
             return map.split_value(reader.get_store(), value);
@@ -245,6 +267,10 @@ impl Cells {
         else {
             return Ok(None);
         };
+        let empty = self.get_map(reader).empty;
+        if self.get_map(reader).is_bag && right.iter().all(|&cell| cell == empty) {
+            return Ok(Some(self.count_keys(reader)? == 0));
+        }
         let pairs = Vec::from_iter(left.into_iter().zip(right).filter(|pair| pair.0 != pair.1));
         if pairs
             .iter()
@@ -253,7 +279,7 @@ impl Cells {
             return Ok(Some(false));
         }
         for (left, right) in pairs {
-            let is_different = match right == self.get_map(reader).empty {
+            let is_different = match right == empty {
                 true => self.test_occupancy(reader, left)?,
                 false => reader.force_value(left)? != reader.force_value(right)?,
             };
@@ -285,14 +311,70 @@ impl Cells {
         for (index, cell) in cells.into_iter().enumerate() {
             if !cell.is_lazy() {
                 count += reader.get_store().get_items(cell).len();
-                count -= usize::from(self.test_occupancy(reader, part.get_cell(reader, index))?);
+                let is_occupied = self.test_occupancy(reader, part.get_cell(reader, index))?;
+                // An assumed content need not be among those counted.
+                count = count.saturating_sub(is_occupied.into());
             }
         }
         Ok(count)
     }
+
+    /// Returns true only if each item is a positive integer.
+    pub fn has_positive_items(self, reader: &StateReader) -> bool {
+        let store = &reader.inputs.codec.store;
+        let cells = (0..self.count_cells(reader)).map(|index| self.get_lazy_cell(reader, index));
+        let mut items = cells
+            .filter(|it| !it.is_lazy())
+            .flat_map(|it| store.get_items(it));
+        self.get_map(reader).is_positive
+            && items.all(|&item| store.get_integer(item).is_ok_and(|count| count > 0))
+    }
+
+    /// Returns the sum of the items, unless one is not positive or the sum is too large for a query.
+    pub fn sum_items(self, reader: &mut StateReader) -> Fallible<Option<u32>> {
+        if !self.has_positive_items(reader) {
+            return Ok(None);
+        }
+        reader.record_query(Query::BagSize(self.shape, true))?;
+        let Some(mut sum) = reader.inputs.measure_bag(self.shape, true).map(i64::from) else {
+            return Ok(None);
+        };
+        for index in 0..self.count_cells(reader) {
+            let new = self.get_lazy_cell(reader, index);
+            if !new.is_lazy() && !PlantedFault::UnsummedEdit.is_planted() {
+                let old =
+                    reader.force_value(Value::from_part(self.get_cell_shape(reader, index)))?;
+                let store = &reader.inputs.codec.store;
+                let [old, new] = [old, new].map(|cell| {
+                    let counts = store
+                        .get_items(cell)
+                        .iter()
+                        .flat_map(|&it| store.get_integer(it));
+                    counts.map(i64::from).sum::<i64>()
+                });
+                sum += new - old;
+            }
+        }
+        Ok(u16::try_from(sum).ok().map(u32::from))
+    }
 }
 
 impl StateReader {
+    /// Gives the unread cell `shape` a `content` until the current branch ends. [`Self::forget_enclosing_parts`] must follow.
+    pub fn assume_content(&mut self, shape: usize, content: Value) {
+        self.forced_parts[shape] = (content, self.recorder.get_branch_stamp());
+    }
+
+    /// Makes `shape`, and the functions of which it is a part, unread.
+    pub fn forget_enclosing_parts(&mut self, shape: usize) {
+        let shapes = &self.inputs.codec.layout.shapes;
+        for (other, part) in shapes.iter().zip(&mut self.forced_parts).skip(shape) {
+            if other.slots.contains(&shapes[shape].slots.start) {
+                *part = (Value::NONE, Stamp::default());
+            }
+        }
+    }
+
     /// Returns the number of slots of `shape` whose code is not 0.
     pub(super) fn read_occupancy(&mut self, shape: usize) -> Fallible<usize> {
         self.record_query(Query::Occupancy(shape))?;

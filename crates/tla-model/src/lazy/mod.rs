@@ -49,6 +49,8 @@ pub struct StateReader {
     pub is_projecting: bool,
     /// The part that an evaluation has last begun to read.
     pub requested_shape: Option<usize>,
+    /// The shape of a bag with cells, if a path of a tree has read all of them.
+    pub whole_bag: Option<usize>,
     /// The slots and keys of the projections that have been read.
     projections: Vec<(usize, Value, Stamp)>,
     /// The shapes, keys and counts of the bags that have been read.

@@ -65,6 +65,29 @@ impl FieldTable {
     }
 }
 
+/// Lists the count that each code of each cell of the bag `shape` has.
+fn list_weights(inputs: &Inputs, shape: usize) -> Arc<[Vec<u32>]> {
+    let ValueCodec {
+        store,
+        dictionaries,
+        ..
+    } = &inputs.codec;
+    let get_count = |cell| {
+        let counts = store.get_items(cell).iter();
+        (counts.map(|&it| store.get_integer(it).expect("a count is an integer") as u32)).sum()
+    };
+    let cells = inputs
+        .get_slots(shape)
+        .iter()
+        .map(|slot| &dictionaries[slot.dictionary]);
+    (cells.map(|it| {
+        (0..it.size)
+            .map(|code| get_count(it.get_value(code)))
+            .collect()
+    }))
+    .collect()
+}
+
 /// The trees of all exports, without duplicates.
 #[derive(Default)]
 pub struct TreeInterner(FxHashSet<Arc<DecisionTree>>);
@@ -155,10 +178,23 @@ impl Exporter<'_> {
                 );
                 DecisionTree::Switch(Selector::Code(field), cases)
             }
-            TreeNode::Occupancy(node, shape) => DecisionTree::Switch(
-                Selector::Occupancy(fields.find_fields(inputs, shape)),
-                self.export_cases(node, None, hides_exits, states),
-            ),
+            TreeNode::Occupancy(node, shape) => {
+                let range = fields.find_fields(inputs, shape);
+                let mut cases = self.export_cases(node, None, hides_exits, states);
+                if range.len() > 1 {
+                    return DecisionTree::Switch(Selector::Occupancy(range), cases);
+                }
+                // The cases of a code tell the subtrees what the field may hold.
+                let code_count = fields.fields[range.start as usize].1;
+                (cases.iter_mut().filter(|case| case.0.contains(&1)))
+                    .for_each(|case| case.0.extend(2..code_count));
+                DecisionTree::Switch(Selector::Code(range.start), cases)
+            }
+            TreeNode::Sum(node, shape) => {
+                let first = fields.find_fields(inputs, shape).start;
+                let selector = Selector::Sum(first, list_weights(inputs, shape));
+                DecisionTree::Switch(selector, self.export_cases(node, None, hides_exits, states))
+            }
             TreeNode::Fork(cells) if let mask @ 1.. = compute_mask(self.forest, cells.start) => {
                 self.visited_mask |= mask;
                 self.ignores_exports = self.grown_cells.remove(&cells.start);

@@ -8,6 +8,7 @@ use fleetcheck_model::{
 use fleetcheck_tla::{DefinitionId, Diagnostic, Result, Specification};
 use rustc_hash::FxHashMap;
 
+use super::key_groups::list_key_groupings;
 use super::options::LoweringOptions;
 use super::overflow_search::{Findings, find_overflows};
 use super::sampling::{add_derived_values, test_predicates};
@@ -184,14 +185,19 @@ impl Assembly {
         evaluator.step_limit = evaluator.step_count
             + step_factor * OVERFLOW_SEARCH_STEPS_PER_EXPANSION * max_expansion_count as u64;
         find_overflows(
-            &mut self.into_model(None).lock_expander(),
+            &mut self
+                .into_model(Some("the layout is not final".to_owned()))
+                .lock_expander(),
             &seeds,
             max_expansion_count,
         )
     }
 
     /// The model has a learner unless `learning_obstacle` says why not. A learner needs a closed layout.
-    pub fn into_model(self, learning_obstacle: Option<String>) -> TlaModel {
+    pub fn into_model(mut self, learning_obstacle: Option<String>) -> TlaModel {
+        if learning_obstacle.is_none() {
+            self.description.key_groupings = list_key_groupings(self.machine.get_codec());
+        }
         TlaModel::new(
             self.description,
             self.start_outcomes,

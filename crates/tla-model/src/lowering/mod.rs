@@ -1,6 +1,7 @@
 //! The entry point: from a specification to a model and its encoding.
 
 mod assembly;
+mod key_groups;
 mod layout_samples;
 mod options;
 mod overflow_search;
@@ -208,6 +209,11 @@ pub fn lower_specification(
                 step_factor *= 2;
             }
             seeds.extend(samples.add_findings(&system, &findings)?);
+            // A step to a key without a cell may read all cells too.
+            if findings.overflowing_states.is_empty() {
+                sampled_obstacle = samples.find_bag_obstacle(&findings);
+                sampled_obstacle.is_none().then_some(())?;
+            }
         }
         None
     });

@@ -25,6 +25,8 @@ pub struct Findings {
     pub expansion_count: usize,
     /// The evaluator has reached its step limit.
     pub is_cut_off: bool,
+    /// Each variable that has a bag with cells, with the label of a formula that needs all of those.
+    pub whole_bag_reads: Vec<(usize, String)>,
 }
 
 /// Expands about `budget` states at most. Returns `None` if a step reaches a limit, or a rule that
@@ -98,7 +100,22 @@ pub fn find_overflows(
         slot_count,
         "ran an overflow search"
     );
+    let runner = &expander.get_machine().runner;
+    let describe_read = |(&shape, &task): (&usize, &usize)| {
+        let slot = layout.shapes[shape].slots.start;
+        let variable =
+            (layout.roots.iter()).position(|&it| layout.shapes[it].slots.contains(&slot));
+        Some((
+            variable?,
+            runner.tasks.profile.get_task_label(task).to_owned(),
+        ))
+    };
     Some(Findings {
+        whole_bag_reads: runner
+            .whole_bag_readers
+            .iter()
+            .filter_map(describe_read)
+            .collect(),
         overflowing_states,
         novel_states,
         expansion_count: time,

@@ -6,7 +6,7 @@
 use super::Inputs;
 use super::step::join_halves;
 use crate::fault::Fault;
-use crate::layout::{BAG_SCALAR_COUNT, Bits, ValueCodec};
+use crate::layout::{BAG_SCALAR_COUNT, Bits, ShapeKind, ValueCodec};
 use crate::value::Value;
 
 /// The cell has not been evaluated yet.
@@ -165,6 +165,11 @@ impl Query {
     }
 }
 
+/// Returns the shape of an [`OCCUPANCY`] with `operand`, if that is a weighted [`Query::BagSize`].
+pub fn find_weighted_shape(operand: usize) -> Option<usize> {
+    (operand & WEIGHT_FLAG != 0).then_some(operand % WEIGHT_FLAG)
+}
+
 pub enum Answer {
     Cell(usize),
     /// The descriptor of a table, and the key to look up.
@@ -249,7 +254,11 @@ impl Tracer for () {
 pub fn trace_bag(shape: usize, inputs: &Inputs, tracer: &mut impl Tracer) {
     let shape = &inputs.codec.layout.shapes[shape];
     (shape.kind.get_runs().iter()).for_each(|run| tracer.read_bits(run.bits, u32::MAX));
-    (shape.slots.end - BAG_SCALAR_COUNT..shape.slots.end).for_each(|slot| tracer.read_slot(slot));
+    let scalar_count = match shape.kind {
+        ShapeKind::Cells(_) => shape.slots.len(),
+        _ => BAG_SCALAR_COUNT,
+    };
+    (shape.slots.end - scalar_count..shape.slots.end).for_each(|slot| tracer.read_slot(slot));
 }
 
 /// Tells `tracer` what [`answer_query`] reads.

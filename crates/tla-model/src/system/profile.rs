@@ -78,6 +78,10 @@ pub struct Profile {
 }
 
 impl Profile {
+    pub fn get_task_label(&self, task: usize) -> &str {
+        &self.task_labels[task]
+    }
+
     pub fn new(labels: &SourceLabels, task_labels: Vec<String>) -> Self {
         Self {
             counts: Mutex::new(Counts {

@@ -244,9 +244,6 @@ const FAULTS: [PlantedFault; 6] = [
     PlantedFault::TruncatedCollection,
 ];
 
-/// Its search on sets exceeds the memory of the comparison.
-const EXHAUSTING_SEED: u64 = 82;
-
 fn compare_seeds(seeds: Range<u64>, libraries: &[PathBuf]) {
     let compare_seed = |seed| {
         REACH_COUNTS.with_borrow_mut(|counts| counts.fill(0));
@@ -256,12 +253,7 @@ fn compare_seeds(seeds: Range<u64>, libraries: &[PathBuf]) {
             FAULTS.map(|fault| REACH_COUNTS.with_borrow(|counts| counts[fault as usize] > 0)),
         )
     };
-    let results: Vec<_> = seeds
-        .clone()
-        .into_par_iter()
-        .filter(|&it| it != EXHAUSTING_SEED)
-        .map(compare_seed)
-        .collect();
+    let results: Vec<_> = seeds.clone().into_par_iter().map(compare_seed).collect();
     let reach_counts: [usize; FAULTS.len()] =
         std::array::from_fn(|index| results.iter().filter(|(_, it)| it[index]).count());
     let differences = results.iter().flat_map(|(it, _)| it).join("\n");
@@ -324,20 +316,4 @@ fn incomparable_keys_and_folds_agree_with_the_interpreter_unless_a_fault_is_plan
         PLANTED_FAULT.set(None);
         assert_eq!(result.is_err(), fault.is_some(), "{fault:?}");
     }
-}
-
-#[test]
-#[ignore = "needs the corpus in FLEETCHECK_SHARED"]
-#[should_panic(expected = "OutOfMemory")]
-fn known_issue_a_random_plan_fits_the_memory_of_the_comparison() {
-    let shared_directory = std::env::var_os("FLEETCHECK_SHARED").unwrap();
-    let library = PathBuf::from(shared_directory).join("tla/tlaplus_CommunityModules");
-    let (module, config) = generate_specification(EXHAUSTING_SEED, true);
-    let specification = load_with_libraries(&module, &config, &[library]);
-    compare_states(
-        &specification,
-        EXHAUSTING_SEED,
-        STATE_COUNT,
-        &mut Coverage::default(),
-    );
 }

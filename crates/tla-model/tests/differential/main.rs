@@ -4,6 +4,7 @@ mod assignments;
 mod bags;
 mod channels;
 mod generator;
+mod keyed;
 mod learning;
 mod nesting;
 mod orbits;

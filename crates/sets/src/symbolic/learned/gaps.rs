@@ -137,7 +137,7 @@ impl GapTranslator {
                         .clone(),
                 )
             }
-            Selector::Occupancy(_) => (None, (0..=max_code).collect()),
+            Selector::Occupancy(_) | Selector::Sum(..) => (None, (0..=max_code).collect()),
         };
         if codes.is_empty() || !translator.charge_work(codes.len()) {
             return TermId::FALSE;

@@ -18,9 +18,12 @@ use fleetcheck_model::{
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
+pub use self::code_tables::{create_table, list_runs};
 use self::rules::{LearnedTerms, TREES_PER_GROUP, VersionCache};
 use super::symmetry::convert_class;
-use super::{ConjugacyClass, CycleClasses, Obstacle, SymbolicModel, check_field_count};
+use super::{
+    ConjugacyClass, CycleClasses, KeyedFields, Obstacle, SymbolicModel, check_field_count,
+};
 use crate::term::{Position, Shape, TermId, Terms};
 use crate::{SetError, SetResult};
 
@@ -195,6 +198,7 @@ impl Learning {
             predicates: learned.predicates,
             rank_checksum: previous.rank_checksum.clone(),
             classes: previous.classes.clone(),
+            keyed_fields: previous.keyed_fields.clone(),
             rule_orbits: previous.rule_orbits.clone(),
             ..create_empty_model(
                 previous.terms.clone(),
@@ -216,6 +220,7 @@ fn create_empty_model(
         terms,
         fields,
         word_count,
+        keyed_fields: Arc::default(),
         rank_checksum: None,
         checksum,
         rules: Vec::new(),
@@ -259,18 +264,18 @@ impl SymbolicModel {
         learner.explore_states(stop)?;
         learner.complete_trees();
         learner.learn_states(&start_states, stop)?;
-        let positions = learner
-            .list_code_counts()
-            .into_iter()
-            .map(|count| Position {
-                max_code: count - 1,
-                ..Position::default()
-            });
+        let code_counts = learner.list_code_counts();
+        let keyed_fields = KeyedFields::new(&description.key_groupings, &fields, &code_counts);
+        let positions = code_counts.into_iter().map(|count| Position {
+            max_code: count - 1,
+            ..Position::default()
+        });
         let terms = Terms::new(positions.collect(), 1).into();
         let create_checksum = |fields| Arc::new(StateChecksum::new(fields, None));
         let checksum = create_checksum(&description.fields);
         let rank_checksum = description.rank_fields.as_deref().map(create_checksum);
         let mut empty = SymbolicModel {
+            keyed_fields: keyed_fields.into(),
             rank_checksum: rank_checksum.or_else(|| Some(checksum.clone())),
             ..create_empty_model(terms, fields, description.word_count, checksum)
         };

@@ -202,13 +202,21 @@ fn list_affected_conjuncts<'a>(
     }
 }
 
-/// Whether `conjunct` is an upper bound on an occupancy that `alternative` cannot raise.
+/// Whether `conjunct` is an upper bound on an occupancy or a sum that `alternative` cannot raise.
 fn is_preserved_bound(conjunct: &DecisionTree, alternative: &Alternative) -> bool {
-    let DecisionTree::Switch(Selector::Occupancy(fields), cases) = conjunct else {
+    let DecisionTree::Switch(selector @ (Selector::Occupancy(_) | Selector::Sum(..)), cases) =
+        conjunct
+    else {
         return false;
     };
+    let fields = selector.get_fields();
     let writes = (alternative.writes.iter()).filter(|write| fields.contains(&write.field));
-    let growths = writes.map(|write| write.get_max_growth());
+    let growths = writes.map(|write| match selector {
+        Selector::Sum(first, weights) => {
+            write.get_max_weight_growth(&weights[(write.field - first) as usize])
+        }
+        _ => write.get_max_growth(),
+    });
     let open_cases =
         (cases.iter()).filter(|it| !matches!(*it.1, DecisionTree::Exit(_) | DecisionTree::Unknown));
     let counts = open_cases.clone().flat_map(|case| &case.0).sorted();

@@ -68,8 +68,8 @@ type Writes = Vec<(u32, TermId)>;
 pub struct TreeCache {
     /// By a tree, and by the writes to fields that it reads.
     outcomes: RefCell<FxHashMap<(SharedTree, Writes), Arc<Outcomes>>>,
-    /// The terms of [`Selector::Occupancy`], by its fields and the writes to them.
-    occupancies: RefCell<FxHashMap<(Range<u32>, Writes), TermId>>,
+    /// The terms of the selectors of several fields, by the writes to those.
+    sums: RefCell<FxHashMap<(Selector, Writes), TermId>>,
     /// The fields that each tree reads.
     read_fields: RefCell<FxHashMap<SharedTree, Arc<FixedBitSet>>>,
 }
@@ -213,33 +213,43 @@ impl TreeTranslator<'_> {
         written.map_or_else(|| self.terms.create_term(Shape::Field(field)), |it| it.1)
     }
 
-    fn create_occupancy(&self, fields: Range<u32>) -> TermId {
+    /// Returns what `fields` add to `selector`, which has several.
+    fn create_sum(&self, selector: &Selector, fields: Range<u32>) -> TermId {
         let (terms, middle) = (self.terms, fields.start.midpoint(fields.end));
-        if fields.len() == 1 {
-            return terms.create_condition(self.create_code(middle));
+        if fields.len() > 1 {
+            let [left, right] =
+                [fields.start..middle, middle..fields.end].map(|it| self.create_sum(selector, it));
+            return terms.create_binary(Operator::Add, left, right);
         }
-        terms.create_binary(
-            Operator::Add,
-            self.create_occupancy(fields.start..middle),
-            self.create_occupancy(middle..fields.end),
-        )
+        let code = self.create_code(middle);
+        match selector {
+            Selector::Sum(first, weights) => {
+                let weights = &weights[(middle - first) as usize];
+                let entries = (0..).zip(weights.iter().map(|&it| TermId::from_code(it)));
+                match weights.iter().copied().eq(0..weights.len() as u32) {
+                    true => code,
+                    false => create_table(terms, code, &list_runs(entries, None, 0)),
+                }
+            }
+            _ => terms.create_condition(code),
+        }
     }
 
     /// Returns the value of `selector`, and its upper bound.
     pub fn translate_selector(&self, selector: &Selector) -> (TermId, u32) {
-        let terms = self.terms;
-        match selector {
-            &Selector::Code(field) => (self.create_code(field), terms.get_position(field).max_code),
-            Selector::Occupancy(fields) => {
-                let writes = self.writes.iter().filter(|write| fields.contains(&write.0));
-                let mut occupancies = self.cache.occupancies.borrow_mut();
-                let entry = occupancies.entry((fields.clone(), writes.copied().collect()));
-                (
-                    *entry.or_insert_with(|| self.create_occupancy(fields.clone())),
-                    fields.len() as u32,
-                )
+        let (terms, fields) = (self.terms, selector.get_fields());
+        let bound = match selector {
+            &Selector::Code(field) => {
+                return (self.create_code(field), terms.get_position(field).max_code);
             }
-        }
+            Selector::Occupancy(_) => fields.len() as u32,
+            Selector::Sum(_, weights) => weights.iter().flat_map(|it| it.iter().max()).sum(),
+        };
+        let writes = self.writes.iter().filter(|write| fields.contains(&write.0));
+        let mut sums = self.cache.sums.borrow_mut();
+        let entry = sums.entry((selector.clone(), writes.copied().collect()));
+        let sum = entry.or_insert_with(|| self.create_sum(selector, fields));
+        (*sum, bound)
     }
 
     fn translate_switch(&self, selector: &Selector, cases: &[(Vec<u32>, SharedTree)]) -> Outcomes {

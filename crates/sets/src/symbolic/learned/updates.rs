@@ -102,6 +102,20 @@ impl Write {
         self.max_growths[0].max(self.max_growths[1])
     }
 
+    /// Returns a bound on what it adds to a [`fleetcheck_model::Selector::Sum`], in which its codes have `weights`.
+    pub fn get_max_weight_growth(&self, weights: &[u32]) -> i32 {
+        let get_weight = |code: u32| weights[code as usize] as i32;
+        match &self.update {
+            &Update::Constant(code) => get_weight(code),
+            Update::Identity => 0,
+            Update::Table(entries) => (entries.iter())
+                .map(|&(old, new)| get_weight(new) - get_weight(old))
+                .max()
+                .unwrap_or(0),
+            Update::Other => weights.iter().max().map_or(0, |&it| it as i32),
+        }
+    }
+
     /// Combines the writes of `cases`, which are not empty. `select` chooses among the terms of some cases.
     pub fn merge_writes(
         terms: &Terms,

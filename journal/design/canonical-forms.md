@@ -63,6 +63,26 @@ bypassed a table, and trees and evaluator together took under 4%. A key of 65 to
 Two prefetches gave nothing, although most samples of both loops were on one load: 64 lookups in inner tables ahead (3.0% of Neon's time before, 3.9% after),
 and the images of codes without a branch (10% of the commit protocol's before, 12% after). Neither was kept.
 
+## Sparse flags
+
+A bag of 2,000 flags has a hundred stages, and a row has set flags in about five. A stage was skipped only if no row of the batch had a flag in it, and its key was gathered from up to
+18 words: on etcd a canonical form took 430 ns. A row now lists its set flags, and looks up only their stages, in one table whose key is the indexes of up to four flags. A batch whose first row
+has more set flags than there are stages goes stage by stage. Permutations use the same scan of set flags, and skip rows with the identity.
+
+Both changes together, against the build before them, in simultaneous runs under load: the commit protocol 6.4 s to 5.6 and 5.8, etcd 13.8 to 12.9 and 14.1, BookKeeper 6.6 to 6.3, Notebook 13.6 to 12.9 and 13.4.
+Neon and Kafka, which do not reach this code, differed by 3% and 8% in those runs, so only the first gain exceeds the noise.
+
+**Soundness.** Every permutation keeps a stage whose flags are all 0, and so every coset. A key lists all set flags of its stage, so it determines the stage's bits; one that would be too long is never stored.
+Random specifications with sparse sets compare each key with those of its renamed images, and look up over 10,000 flags and 100 long keys. Two planted faults are caught: a key with only its last flag, and a stored long key.
+
+## The rows of a digest
+
+The digest decoded each state a second time: its dictionary ids, its escapes and its row. It now follows the expansion of each batch, and under a symmetry reuses the canonical rows
+from before the inverse permutation. By their samples, those steps had taken about 3.5% of Neon `t3_l3`; the whole run was too noisy to show that.
+
+**Soundness.** The rows are reused only if their keys equal the requested ones word for word, and are dropped when rows widen. The random specifications compare each such checksum with that of a new
+expander; 19 of 90 reach the reuse. Two planted faults are caught: a missing row, and hidden slots that stay in the rows.
+
 ## Processors without AVX-512
 
 Those ran the loops with SSE2, and on one of them `permute_rows` and `find_cosets` took 22% of the commit protocol. A third copy for AVX2 took that protocol from 5.4 s to 4.2,

@@ -23,12 +23,18 @@ pub enum PlantedFault {
     /// A permutation leaves the extensions of slots, or the flags of large sets, where they are.
     UnmovedExtension,
     UnmovedFlag,
+    /// The key of a stage of sparse flags has only its last flag, or all stages with too many flags have one key.
+    TruncatedFlagKey,
+    StoredLongKey,
     /// Of two successors with one key, that of the earlier state in the batch stays, whatever its number.
     IgnoredNumber,
     /// Excluded successors count as checked although an invariant has failed in them.
     KeptViolation,
     /// The vector of an orbit keeps the value of the previous row if only a local code differs.
     IgnoredExtension,
+    /// A checksum uses the rows of the last decoded states without the last one, or with their hidden slots.
+    MissingKeyRow,
+    HiddenKeyRows,
     /// A key of a bag that has no set flag counts as absent.
     IgnoredRareCount,
     /// A constructor that copies an edited bag copies its part instead.

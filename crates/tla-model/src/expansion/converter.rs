@@ -4,6 +4,7 @@ use fleetcheck_model::{Exponent, add_checksums, multiply_checksums, raise_genera
 
 use crate::digest::{Digest, EscapeExponents, OrbitTerms};
 use crate::layout::{Escape, EscapeWriter, Halt, RowLayout, ValueCodec};
+use crate::planted::PlantedFault;
 use crate::symmetry::Canonicalizer;
 use crate::tables::RowBatch;
 
@@ -14,6 +15,9 @@ pub struct Converter {
     canonicalizer: Option<Canonicalizer>,
     /// One per row of a batch.
     permutations: Vec<u32>,
+    /// Under a symmetry, the keys of the states that were decoded last, and their rows. Their checksum usually follows.
+    decoded_keys: Vec<u64>,
+    key_rows: Vec<u64>,
     escapes: Vec<Escape>,
     escape_writer: EscapeWriter,
     escape_exponents: EscapeExponents,
@@ -28,6 +32,8 @@ impl Converter {
             layout: RowLayout::new(codec),
             canonicalizer,
             permutations: Vec::new(),
+            decoded_keys: Vec::new(),
+            key_rows: Vec::new(),
             escapes: Vec::new(),
             escape_writer: EscapeWriter::default(),
             escape_exponents: EscapeExponents::default(),
@@ -41,6 +47,7 @@ impl Converter {
     /// Makes room for all codes of `codec`, which invalidates all rows.
     pub fn widen_rows(&mut self, codec: &mut ValueCodec) {
         self.layout = RowLayout::new(codec);
+        (self.decoded_keys, self.key_rows) = Default::default();
         if let Some(canonicalizer) = &mut self.canonicalizer {
             canonicalizer.adopt_layout(&self.layout, codec);
         }
@@ -68,6 +75,14 @@ impl Converter {
             return Ok(());
         };
         let word = codec.layout.count_key_words();
+        self.decoded_keys.clear();
+        (states.chunks_exact(length)).for_each(|it| self.decoded_keys.extend(&it[..word]));
+        self.key_rows.clone_from(rows);
+        if word + 1 < length && !PlantedFault::HiddenKeyRows.is_planted() {
+            for row in self.key_rows.chunks_exact_mut(layout.word_count) {
+                (row.iter_mut().zip(&layout.key_mask)).for_each(|(bits, mask)| *bits &= mask);
+            }
+        }
         self.permutations.clear();
         (self.permutations).extend(states.chunks_exact(length).map(|state| state[word] as u32));
         (canonicalizer.permuter).permute_rows(layout, codec, &self.permutations, rows)
@@ -147,11 +162,18 @@ impl Converter {
             return Ok(exponents.map(raise_generator).fold(0, add_checksums));
         };
         let (layout, stride) = (&self.layout, self.layout.word_count);
-        let (length, mut words) = (codec.layout.count_key_words(), Vec::new());
-        codec.decode_escapes(keys, length, &mut self.escapes);
-        layout.write_rows(keys, length, &self.escapes, &mut words)?;
+        if self.decoded_keys == keys {
+            if PlantedFault::MissingKeyRow.is_planted() {
+                self.key_rows.truncate(self.key_rows.len() - stride);
+            }
+        } else {
+            let length = codec.layout.count_key_words();
+            keys.clone_into(&mut self.decoded_keys);
+            codec.decode_escapes(keys, length, &mut self.escapes);
+            layout.write_rows(keys, length, &self.escapes, &mut self.key_rows)?;
+        }
         let batch = RowBatch {
-            words: &words,
+            words: &self.key_rows,
             stride,
         };
         canonicalizer.find_cosets(layout, codec, batch);

@@ -13,6 +13,7 @@ use itertools::Itertools;
 use super::code_images::CodeImages;
 use super::factors::Factor;
 use super::maps::PermutationMaps;
+use super::sparse_flags::FlagMask;
 use crate::layout::{Bits, FLAG_DICTIONARY, Halt, RowLayout, RowSlot, ValueCodec};
 use crate::planted::PlantedFault;
 
@@ -46,14 +47,17 @@ pub struct Permuter {
     mapped_slots: Vec<RowSlot>,
     /// The words that `moves` and `mapped_slots` use.
     tile_words: Vec<usize>,
-    /// Each word that has flags which move one by one, with their mask.
-    sparse_words: Vec<(usize, u64)>,
+    /// The flags that move one by one.
+    sparse_flags: FlagMask,
+    /// By slot, the index of its lowest bit in a row, and the inverse of that.
+    slot_bits: Vec<u32>,
+    bit_slots: Vec<u32>,
     /// By word of a row.
     tile: Vec<Column>,
     /// The new columns of one factor, each with its word.
     new_columns: Vec<(usize, Column)>,
-    /// The entries of `sparse_words` with the flags of one row.
-    set_flags: Vec<(usize, u64)>,
+    /// The bit indexes of the sparse flags of one row.
+    set_flags: Vec<usize>,
 }
 
 impl Permuter {
@@ -64,7 +68,9 @@ impl Permuter {
             moves: Vec::new(),
             mapped_slots: Vec::new(),
             tile_words: Vec::new(),
-            sparse_words: Vec::new(),
+            sparse_flags: FlagMask::default(),
+            slot_bits: Vec::new(),
+            bit_slots: Vec::new(),
             tile: Vec::new(),
             new_columns: Vec::new(),
             set_flags: Vec::new(),
@@ -79,15 +85,15 @@ impl Permuter {
         if flags.len() <= MAX_DENSE_FLAG_COUNT {
             slots.append(&mut flags);
         }
-        let mut sparse_masks = BTreeMap::new();
-        for bits in flags.iter().map(|&slot| layout.slots[slot].bits) {
-            *sparse_masks.entry(bits.word as usize).or_default() |= bits.get_mask();
-        }
-        self.sparse_words = sparse_masks
-            .into_iter()
-            .filter(|_| !PlantedFault::UnmovedFlag.is_planted())
-            .collect();
-        self.set_flags.clone_from(&self.sparse_words);
+        flags.retain(|_| !PlantedFault::UnmovedFlag.is_planted());
+        self.sparse_flags = FlagMask::new(layout, flags.into_iter());
+        self.slot_bits = Vec::from_iter(
+            layout
+                .slots
+                .iter()
+                .map(|it| 64 * it.bits.word + it.bits.shift),
+        );
+        self.bit_slots = Vec::from_iter(layout.bit_slots.iter().map(|&(slot, _)| slot));
         let list_moves = |factor: &Factor| {
             let mut masks = BTreeMap::<_, u64>::new();
             for &slot in &slots {
@@ -149,6 +155,8 @@ impl Permuter {
 
     pub fn count_bytes(&self) -> usize {
         self.code_images.count_bytes()
+            + size_of_val(&self.slot_bits[..])
+            + size_of_val(&self.bit_slots[..])
             + size_of_val(&self.tile[..])
             + size_of_val(&self.new_columns[..])
     }
@@ -208,9 +216,11 @@ impl Permuter {
                 row[word] = value;
             }
         }
-        if !self.sparse_words.is_empty() {
+        if !self.sparse_flags.is_empty() {
             for (row, &permutation) in rows.chunks_exact_mut(stride).zip(permutations) {
-                self.move_flags(layout, permutation, row);
+                if permutation != 0 {
+                    self.move_flags(permutation, row);
+                }
             }
         }
         Ok(())
@@ -290,20 +300,15 @@ impl Permuter {
     }
 
     #[inline(always)]
-    fn move_flags(&mut self, layout: &RowLayout, permutation: u32, row: &mut [u64]) {
-        let (targets, mut count) = (&self.maps.list[permutation as usize].targets[..], 0);
-        for &(word, mask) in &self.sparse_words {
-            self.set_flags[count] = (word, row[word] & mask);
-            count += usize::from(row[word] & mask != 0);
-            row[word] &= !mask;
-        }
-        for &(word, mut flags) in &self.set_flags[..count] {
-            while flags != 0 {
-                let (slot, _) = layout.bit_slots[64 * word + flags.trailing_zeros() as usize];
-                let target = layout.slots[targets[slot as usize] as usize].bits;
-                row[target.word as usize] |= 1 << target.shift;
-                flags &= flags - 1;
-            }
+    fn move_flags(&mut self, permutation: u32, row: &mut [u64]) {
+        let targets = &self.maps.list[permutation as usize].targets[..];
+        self.set_flags.clear();
+        (self.sparse_flags).visit_set_flags(row, |bit| self.set_flags.push(bit));
+        // A flag that moves to the position of another toggles that twice.
+        for &source in &self.set_flags {
+            let target = self.slot_bits[targets[self.bit_slots[source] as usize] as usize] as usize;
+            row[source / 64] ^= 1 << (source % 64);
+            row[target / 64] ^= 1 << (target % 64);
         }
     }
 }

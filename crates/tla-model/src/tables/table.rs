@@ -444,6 +444,12 @@ impl MaskedTable {
         }
     }
 
+    /// Like `find_value`, in a table whose mask is one whole word.
+    #[inline(always)]
+    pub fn find_word(&self, tag: u32, word: u64) -> u32 {
+        self.find_key(tag, [word].into_iter())
+    }
+
     #[inline(always)]
     fn find_key(&self, tag: u32, key: impl ExactSizeIterator<Item = u64> + Clone) -> u32 {
         let (home, mut distance) = (self.find_home(tag, key.clone()), 0);

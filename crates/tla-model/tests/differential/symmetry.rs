@@ -1,11 +1,13 @@
 //! Compares canonical forms and the digests of orbits with the images that the reference interpreter's values give.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use fleetcheck_model::{Expansion, Instance, add_checksums, multiply_checksums};
 use fleetcheck_tla::{Interpreter, Specification, State, Symbol, Value};
 use fleetcheck_tla_model::{
-    LoweredSpecification, LoweringOptions, PLANTED_FAULT, PlantedFault, lower_specification,
+    LoweredSpecification, LoweringOptions, PLANTED_FAULT, PlantedFault, REACH_COUNTS,
+    lower_specification,
 };
 use itertools::Itertools;
 
@@ -57,6 +59,22 @@ const VARIABLES: [(&str, &str); 13] = [
         "[$ EXCEPT ![n].log = IF Len(@) > 2 THEN <<>> ELSE Append(@, i), ![m].next[v] = i, ![n].peer = m, ![m].term = (@ + 1) % 7]",
     ),
 ];
+/// Sets with hundreds of flags, of which a few adjacent ones are set.
+const SPARSE_VARIABLES: [(&str, &str); 4] = [
+    (
+        "[k \\in 0..8 |-> {}]",
+        "[k \\in 0..8 |-> IF k = i THEN {<<v, a, b>> : a \\in {n, m}, b \\in N \\ {n}} \\cup {<<v, m, n>>} ELSE IF k = i + 3 /\\ $[0] # {} THEN {<<v, n, m>>} ELSE IF k = i + 6 /\\ $[1] # {} THEN {<<v, m, n>>} ELSE {}]",
+    ),
+    (
+        "[k \\in 0..5 |-> {}]",
+        "[k \\in 0..5 |-> IF k = i THEN {<<n, m, v>>} \\cup (IF Cardinality($[k]) < 3 THEN $[k] ELSE {}) ELSE IF k = i + 3 THEN {<<m, n, v>>} ELSE {}]",
+    ),
+    (
+        "{}",
+        "IF Cardinality($) > 9 THEN {} ELSE $ \\cup {<<i, Cardinality($), a, b>> : a \\in N \\ {n}, b \\in N \\ {m}} \\cup {<<i, Cardinality($), n, m>>}",
+    ),
+    ("Nil", "n"),
+];
 const GROUPS: [&str; 4] = [
     "Permutations(N)",
     "Permutations(N) \\cup Permutations(V)",
@@ -64,9 +82,9 @@ const GROUPS: [&str; 4] = [
     "{n1 :> n2 @@ n2 :> n1 @@ v1 :> v2 @@ v2 :> v1}",
 ];
 
-fn generate_specification(random: &mut fastrand::Rng) -> Specification {
+fn generate_specification(random: &mut fastrand::Rng, choices: &[(&str, &str)]) -> Specification {
     let variables =
-        Vec::from_iter((0..random.usize(2..6)).map(|_| random.choice(VARIABLES).unwrap()));
+        Vec::from_iter((0..random.usize(2..6)).map(|_| random.choice(choices).unwrap()));
     let names = (0..variables.len())
         .map(|index| format!("x{index}"))
         .collect_vec();
@@ -128,9 +146,9 @@ fn compute_digest<'a>(
 }
 
 /// Returns the number of batches whose digest was compared, or `None` after a difference.
-fn compare_orbits(seed: u64) -> Option<usize> {
+fn compare_orbits(seed: u64, variables: &[(&str, &str)]) -> Option<usize> {
     let random = &mut fastrand::Rng::with_seed(seed);
-    let specification = &generate_specification(random);
+    let specification = &generate_specification(random, variables);
     let sampling_steps = random.choice([100, 3_000, 100_000]);
     let [reduced, plain] = [true, false].map(|uses_symmetry| {
         let options = LoweringOptions {
@@ -196,24 +214,41 @@ fn compare_orbits(seed: u64) -> Option<usize> {
     Some(compared_count)
 }
 
+/// Returns the number of batches whose digest was compared.
+fn compare_random_orbits(seeds: Range<u64>, variables: &[(&str, &str)]) -> usize {
+    let compare = |seed| compare_orbits(seed, variables).unwrap_or_else(|| panic!("seed {seed}"));
+    seeds.map(compare).sum()
+}
+
 #[test]
 fn orbits_have_one_key_and_the_digest_of_their_images() {
-    let counts = (0..40).map(|seed| compare_orbits(seed).unwrap_or_else(|| panic!("seed {seed}")));
-    let compared_count: usize = counts.sum();
+    let compared_count = compare_random_orbits(0..40, &VARIABLES);
     assert!(compared_count > 120, "{compared_count} batches");
 }
 
 #[test]
+fn orbits_with_sparse_flags_have_one_key() {
+    compare_random_orbits(0..24, &SPARSE_VARIABLES);
+    let [flag_count, long_key_count] =
+        [PlantedFault::TruncatedFlagKey, PlantedFault::StoredLongKey]
+            .map(|fault| REACH_COUNTS.with_borrow(|counts| counts[fault as usize]));
+    println!("{flag_count} flags, {long_key_count} long keys");
+    assert!(flag_count > 10_000 && long_key_count > 100);
+}
+
+#[test]
 fn planted_faults_in_permutations_and_digests_are_caught() {
-    for fault in [
-        PlantedFault::UnmovedExtension,
-        PlantedFault::UnmovedFlag,
-        PlantedFault::IgnoredExtension,
+    for (fault, variables) in [
+        (PlantedFault::UnmovedExtension, &VARIABLES[..]),
+        (PlantedFault::UnmovedFlag, &VARIABLES),
+        (PlantedFault::IgnoredExtension, &VARIABLES),
+        (PlantedFault::TruncatedFlagKey, &SPARSE_VARIABLES),
+        (PlantedFault::StoredLongKey, &SPARSE_VARIABLES),
     ] {
         PLANTED_FAULT.set(Some(fault));
         let is_caught = |&seed: &u64| {
             !matches!(
-                std::panic::catch_unwind(|| compare_orbits(seed)),
+                std::panic::catch_unwind(|| compare_orbits(seed, variables)),
                 Ok(Some(_))
             )
         };

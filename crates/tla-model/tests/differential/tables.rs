@@ -144,6 +144,31 @@ fn compare_origins(
     describe(&expansion) == expected
 }
 
+/// Returns whether `states`, and then only some of them, have the checksums that a new expander computes.
+fn compare_checksums(
+    model: &Arc<dyn Model>,
+    expander: &mut dyn Expander,
+    states: &[Vec<u64>],
+) -> bool {
+    let Some(key_length) = model.get_description().key_word_count else {
+        return true;
+    };
+    let keys = states
+        .iter()
+        .flat_map(|it| &it[..key_length])
+        .copied()
+        .collect_vec();
+    expander.check_batch(&states.concat());
+    [&keys[..], &keys[states.len() / 2 * key_length..]]
+        .into_iter()
+        .all(|keys| {
+            let fault = PLANTED_FAULT.take();
+            let expected = model.clone().create_expander().compute_checksum(keys);
+            PLANTED_FAULT.set(fault);
+            expander.compute_checksum(keys) == expected
+        })
+}
+
 /// Returns whether the expanders agree on the first `state_count` states of a search.
 pub fn compare_tables(model: &Arc<dyn Model>, state_count: usize) -> bool {
     let description = model.get_description();
@@ -178,6 +203,7 @@ pub fn compare_tables(model: &Arc<dyn Model>, state_count: usize) -> bool {
         }
         if is_batch_safe != are_all_safe
             || !compare_origins(&**model, &mut *expander, &states, &mut random)
+            || !compare_checksums(model, &mut *expander, &states)
             || !compare_labels(&**model, &mut *expander, &states)
         {
             return false;
@@ -243,6 +269,16 @@ fn planted_faults_in_tables_and_filters_are_caught() {
         assert!(!compare_messages(config, None), "{fault:?}");
     }
     PLANTED_FAULT.set(None);
+}
+
+#[test]
+fn planted_faults_in_the_rows_of_a_checksum_are_caught_by_random_specifications() {
+    for fault in [PlantedFault::MissingKeyRow, PlantedFault::HiddenKeyRows] {
+        PLANTED_FAULT.set(Some(fault));
+        let result = std::panic::catch_unwind(|| crate::compare_random_specifications(0..90));
+        PLANTED_FAULT.set(None);
+        assert!(result.is_err(), "{fault:?}");
+    }
 }
 
 #[test]

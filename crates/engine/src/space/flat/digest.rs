@@ -54,41 +54,40 @@ impl Digester {
         }
     }
 
-    /// The result is wrong if the search has been stopped meanwhile.
+    /// `stored` has the decoded states of `keys`. The result is wrong if the search has been stopped meanwhile.
     pub fn digest_entries(
         &self,
-        entries: Rows<&[u64]>,
+        (keys, stored): (Rows<&[u64]>, Rows<&[u64]>),
         codecs: &Codecs,
         scratch: &mut DigestScratch,
         expander: &mut dyn Expander,
     ) -> CountChecksum {
-        let (codec, mut digest) = (codecs.get_current(), CountChecksum::default());
+        let codec = codecs.get_current();
         if scratch.codec_generation != codecs.get_generation() {
             (scratch.codec_generation, scratch.terms) =
                 (codecs.get_generation(), TermCache::default());
         }
-        scratch.key_count += entries.get_row_count();
+        scratch.key_count += keys.get_row_count();
         let is_tabulated = self.has_bitwise_terms && scratch.key_count >= MIN_TABULATED_KEY_COUNT;
         let tables = is_tabulated.then(|| codecs.get_term_tables(self.create_term_function()));
         let word_count = codec.get_word_count();
-        for keys in entries.split_batches(word_count) {
-            let checksum = match tables.flatten() {
-                Some(tables) => {
-                    let cache = (codec, &mut scratch.terms);
-                    Some(tables.compute_checksum(cache, keys, self.create_term_function()))
-                }
-                None => {
-                    scratch.stored.resize(keys.get_row_count() * word_count, 0);
-                    codec.decode_keys(keys, Rows::new(&mut scratch.stored, word_count));
-                    expander.compute_checksum(&scratch.stored)
-                }
-            };
-            let count = keys.get_row_count() as u128;
-            digest += match checksum {
-                Some(checksum) => CountChecksum { count, checksum },
-                None => self.checksum_orbits(Rows::new(&scratch.stored, word_count)),
-            };
-        }
+        let checksum = match tables.flatten() {
+            Some(tables) => {
+                let cache = (codec, &mut scratch.terms);
+                Some(tables.compute_checksum(cache, keys, self.create_term_function()))
+            }
+            None => {
+                scratch.stored.clear();
+                (stored.words.chunks_exact(stored.stride))
+                    .for_each(|state| scratch.stored.extend_from_slice(&state[..word_count]));
+                expander.compute_checksum(&scratch.stored)
+            }
+        };
+        let count = keys.get_row_count() as u128;
+        let mut digest = match checksum {
+            Some(checksum) => CountChecksum { count, checksum },
+            None => self.checksum_orbits(Rows::new(&scratch.stored, word_count)),
+        };
         digest.checksum =
             (self.constant_term.into_iter()).fold(digest.checksum, multiply_checksums);
         digest

@@ -26,6 +26,8 @@ impl Column {
 #[derive(Default)]
 pub struct ByteRows {
     columns: Vec<Column>,
+    /// Those that take any bytes, each with its index. Most words of an overflow area are always 0.
+    used_columns: Vec<(usize, Column)>,
     row_bytes: usize,
     /// All but the last are full.
     blocks: Vec<Vec<u8>>,
@@ -62,7 +64,11 @@ impl ByteRows {
         for &bits in used_bits {
             let (offset, width) = (wider.row_bytes, get_width(bits).next_multiple_of(8));
             let mask = create_mask(width);
-            wider.columns.push(Column { offset, mask });
+            let (index, column) = (wider.columns.len(), Column { offset, mask });
+            wider.columns.push(column);
+            wider
+                .used_columns
+                .extend((width > 0).then_some((index, column)));
             wider.row_bytes += width as usize / 8;
         }
         std::mem::replace(self, wider).drain_rows(|rows| {
@@ -84,7 +90,7 @@ impl ByteRows {
             block.reserve_exact(length * self.row_bytes + PADDING_BYTES - block.len());
             block.resize(length * self.row_bytes + PADDING_BYTES, 0);
         }
-        write_row(&self.columns, &mut block[start..], row);
+        write_row(&self.used_columns, &mut block[start..], row);
         self.row_count += 1;
     }
 
@@ -94,7 +100,7 @@ impl ByteRows {
         let bytes = &mut self.blocks[index / BLOCK_LENGTH][index % BLOCK_LENGTH * self.row_bytes..];
         let following: [u8; PADDING_BYTES] =
             bytemuck::pod_read_unaligned(&bytes[self.row_bytes..][..PADDING_BYTES]);
-        write_row(&self.columns, bytes, row);
+        write_row(&self.used_columns, bytes, row);
         bytes[self.row_bytes..][..PADDING_BYTES].copy_from_slice(&following);
     }
 
@@ -108,21 +114,33 @@ impl ByteRows {
         prefetch_element(block, start + self.row_bytes + PADDING_BYTES - 1);
     }
 
+    /// Returns the bytes from the start of a row on.
+    #[inline(always)]
+    fn get_bytes(&self, index: usize) -> &[u8] {
+        &self.blocks[index / BLOCK_LENGTH][index % BLOCK_LENGTH * self.row_bytes..]
+    }
+
     /// Iterates over the values in `columns` of one row.
     #[inline(always)]
     pub fn iterate_values(&self, index: usize, columns: Range<usize>) -> impl Iterator<Item = u64> {
-        let row = &self.blocks[index / BLOCK_LENGTH][index % BLOCK_LENGTH * self.row_bytes..];
+        let row = self.get_bytes(index);
         (self.columns[columns].iter()).map(move |column| column.load_word(row) & column.mask)
     }
 
     /// Appends the rows with `indexes` to `words`.
-    pub fn read_rows(&self, indexes: impl Iterator<Item = usize>, words: &mut Vec<u64>) {
-        words.reserve_exact(indexes.size_hint().0 * self.columns.len());
-        indexes.for_each(|index| words.extend(self.iterate_values(index, 0..self.columns.len())));
+    pub fn read_rows(&self, indexes: impl ExactSizeIterator<Item = usize>, words: &mut Vec<u64>) {
+        let (start, stride) = (words.len(), self.columns.len().max(1));
+        words.resize(start + indexes.len() * stride, 0);
+        for (row, index) in words[start..].chunks_exact_mut(stride).zip(indexes) {
+            let bytes = self.get_bytes(index);
+            for &(index, column) in &self.used_columns {
+                row[index] = column.load_word(bytes) & column.mask;
+            }
+        }
     }
 
     /// Calls `visit` on the rows of each block, and frees that.
-    pub fn drain_rows(mut self, mut visit: impl FnMut(Rows<&[u64]>)) {
+    fn drain_rows(mut self, mut visit: impl FnMut(Rows<&[u64]>)) {
         let mut words = Vec::new();
         for start in (0..self.row_count).step_by(BLOCK_LENGTH) {
             words.clear();
@@ -135,8 +153,8 @@ impl ByteRows {
 
 /// Also overwrites up to [`PADDING_BYTES`] after the row.
 #[inline(always)]
-fn write_row(columns: &[Column], bytes: &mut [u8], row: &[u64]) {
-    for (column, value) in columns.iter().zip(row) {
-        bytes[column.offset..][..8].copy_from_slice(&value.to_le_bytes());
+fn write_row(columns: &[(usize, Column)], bytes: &mut [u8], row: &[u64]) {
+    for &(index, column) in columns {
+        bytes[column.offset..][..8].copy_from_slice(&row[index].to_le_bytes());
     }
 }

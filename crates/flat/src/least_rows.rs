@@ -120,11 +120,11 @@ impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
         self.rows.get_row_count() == 0
     }
 
-    /// Returns all rows, which have `stride` words.
-    pub fn into_words(self, stride: usize) -> Vec<u64> {
+    pub fn into_words(self) -> Vec<u64> {
         drop(self.index);
-        let mut words = Vec::with_capacity(self.rows.get_row_count() * stride);
-        (self.rows).drain_rows(|rows| words.extend_from_slice(rows.words));
+        let mut words = Vec::new();
+        self.rows
+            .read_rows(0..self.rows.get_row_count(), &mut words);
         words
     }
 
@@ -133,9 +133,9 @@ impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
         let replaced = (self.replaced_bits.iter().enumerate())
             .flat_map(|(word, &bits)| iterate_bits(bits).map(move |bit| 64 * word + bit));
         let indexes =
-            (self.marked_count..self.rows.get_row_count()).chain(Vec::from_iter(replaced));
+            Vec::from_iter((self.marked_count..self.rows.get_row_count()).chain(replaced));
         let mut words = Vec::new();
-        self.rows.read_rows(indexes, &mut words);
+        self.rows.read_rows(indexes.into_iter(), &mut words);
         words
     }
 

@@ -172,7 +172,7 @@ fn each_open_key_keeps_its_row_with_the_least_rank() {
                 tally = RowTally::default();
             }
         }
-        let mut words = least_rows.into_words(5);
+        let mut words = least_rows.into_words();
         let rows = words.as_chunks_mut::<5>().0;
         rows.sort_unstable();
         assert_eq!(rows, Vec::from_iter(expected.into_values()));
@@ -210,7 +210,7 @@ fn open_rows_keep_their_values_while_their_columns_widen() {
         "{replaced_count} rows were replaced"
     );
     assert!(least_rows.get_used_bytes() < 32 * expected.len());
-    let mut words = least_rows.into_words(7);
+    let mut words = least_rows.into_words();
     let rows = words.as_chunks_mut::<7>().0;
     rows.sort_unstable();
     assert!(rows.iter().eq(expected.values()));

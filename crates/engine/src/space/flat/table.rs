@@ -138,7 +138,7 @@ impl StateTable {
             ..
         } = std::mem::take(&mut self.open_level);
         if entries.is_empty() {
-            entries = least_entries.into_words(stride);
+            entries = least_entries.into_words();
         }
         entries.reserve_exact(blocks.iter().map(|block| block[0] as usize * stride).sum());
         for block in blocks {

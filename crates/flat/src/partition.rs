@@ -79,6 +79,17 @@ struct Estimator<'a> {
     prefix_sums: Vec<Vec<u64>>,
     /// The factor by which the sample underestimates the unseen entries of existing dictionaries.
     correction: f64,
+    /// The diversity of the largest dictionary in the sample, and its extrapolated entry count.
+    reference: Option<(f64, f64)>,
+}
+
+/// What a sample tells about the values of some bits.
+struct ValueCounts {
+    seen: f64,
+    /// The greater of Chao's and the guaranteed-error estimator, which each fall short on some distributions.
+    unseen: f64,
+    /// Chao's estimate of all values, without bounds. It still orders runs of which hardly a value recurs.
+    diversity: f64,
 }
 
 impl<'a> Estimator<'a> {
@@ -108,11 +119,18 @@ impl<'a> Estimator<'a> {
             boundaries,
             prefix_sums,
             correction: 1.0,
+            reference: None,
         };
-        if let Some((bits, entry_count)) = codec.list_dictionaries().max_by_key(|(_, count)| *count)
+        if let Some((bits, _)) = codec.list_dictionaries().max_by_key(|(_, count)| *count)
+            && let Some([_, entry_count]) = estimator.extrapolate_entry_count(&bits)
         {
-            let [seen, unseen] = estimator.estimate_entry_counts(&bits);
-            estimator.correction = ((entry_count as f64 - seen) / unseen.max(seen)).max(1.0);
+            let ValueCounts {
+                seen,
+                unseen,
+                diversity,
+            } = estimator.count_values(&bits);
+            estimator.correction = ((entry_count - seen) / unseen.max(seen)).max(1.0);
+            estimator.reference = Some((diversity, entry_count));
         }
         estimator
     }
@@ -124,15 +142,19 @@ impl<'a> Estimator<'a> {
     }
 
     fn estimate_interned_cost(&self, bits: Range<usize>) -> f64 {
-        let [seen, unseen] = self.estimate_entry_counts(&bits);
-        let (entry_count, state_count) = (
-            (self.extrapolate_entry_count(&bits))
-                .map_or(seen + unseen * self.correction, |count| count.max(seen)),
-            self.sample.estimate_state_count(),
-        );
-        let bytes = entry_count * (SLOT_BYTES + 8.0 * split_at_words(bits.clone()).count() as f64);
-        let max_bytes =
-            self.max_bytes * bits.len() as f64 / (64 * self.codec.get_word_count()) as f64;
+        let entry_bytes = SLOT_BYTES + 8.0 * split_at_words(bits.clone()).count() as f64;
+        let (counts, state_count) = (self.count_values(&bits), self.sample.estimate_state_count());
+        let (entry_count, max_bytes) = match self.extrapolate_entry_count(&bits) {
+            Some([current, future]) => (
+                future.max(counts.seen),
+                self.max_bytes + current * entry_bytes,
+            ),
+            None => (
+                self.predict_entry_count(&counts),
+                self.max_bytes * bits.len() as f64 / (64 * self.codec.get_word_count()) as f64,
+            ),
+        };
+        let bytes = entry_count * entry_bytes;
         if bytes > max_bytes {
             return f64::INFINITY;
         }
@@ -142,9 +164,20 @@ impl<'a> Estimator<'a> {
             + (bytes + INSERTION_COST * entry_count) / state_count
     }
 
-    /// Returns the size that the dictionary of `bits`, if there is one, reaches if it grows as it did since the
+    /// Returns the entry count of a new dictionary, at the time for which those of existing ones are extrapolated.
+    fn predict_entry_count(&self, counts: &ValueCounts) -> f64 {
+        let estimate = counts.seen + counts.unseen * self.correction;
+        match self.reference {
+            Some((diversity, entry_count)) if counts.diversity > diversity => {
+                estimate.max(entry_count * counts.diversity / diversity)
+            }
+            _ => estimate,
+        }
+    }
+
+    /// Returns the size of the dictionary of `bits`, if there is one, and the size that it reaches if it grows as it did since the
     /// last choice. A sample of a long search cannot tell thousands of values from millions.
-    fn extrapolate_entry_count(&self, bits: &Range<usize>) -> Option<f64> {
+    fn extrapolate_entry_count(&self, bits: &Range<usize>) -> Option<[f64; 2]> {
         let (_, count) = self
             .codec
             .list_dictionaries()
@@ -153,13 +186,14 @@ impl<'a> Estimator<'a> {
         let growth = previous.map_or(DEFAULT_GROWTH, |(_, previous)| {
             count as f64 / (*previous).max(1) as f64
         });
-        Some((count as f64 * growth).min(count as f64 + self.sample.estimate_state_count()))
+        let count = count as f64;
+        Some([
+            count,
+            (count * growth).min(count + self.sample.estimate_state_count()),
+        ])
     }
 
-    /// Returns the number of values of `bits` in the sample, and an estimate of the others. That is
-    /// the greater of Chao's and the guaranteed-error estimator, which each fall short on some
-    /// distributions.
-    fn estimate_entry_counts(&self, bits: &Range<usize>) -> [f64; 2] {
+    fn count_values(&self, bits: &Range<usize>) -> ValueCounts {
         let [starts, ends] = [bits.start, bits.end]
             .map(|bit| &self.prefix_sums[self.boundaries.partition_point(|&other| other < bit)]);
         let mut frequencies =
@@ -178,7 +212,12 @@ impl<'a> Estimator<'a> {
             (singles / (2.0 * doubles + 1.0)).clamp(interval.sqrt() - 1.0, interval - 1.0);
         let skew_factor = 1.0 + MAX_SKEW_FACTOR * singles / starts.len().max(1) as f64;
         let unseen_ratio = (skew_factor * unseen_ratio).min(interval - 1.0);
-        [frequencies.len().max(1) as f64, singles * unseen_ratio]
+        let seen = frequencies.len().max(1) as f64;
+        ValueCounts {
+            seen,
+            unseen: singles * unseen_ratio,
+            diversity: seen + singles * singles / (2.0 * doubles + 1.0),
+        }
     }
 }
 
@@ -226,4 +265,49 @@ fn choose_boundaries(codec: &Codec, sample: &StateSample) -> Vec<usize> {
     boundaries.sort_unstable();
     boundaries.dedup();
     boundaries
+}
+
+#[cfg(test)]
+mod tests {
+    use fleetcheck_model::Field;
+
+    use super::*;
+    use crate::Rows;
+
+    /// The first 4 words have a few frequent values and many rare ones. Each other word multiplies them by 4.
+    #[test]
+    fn a_large_dictionary_is_not_replaced_by_one_with_more_values() {
+        let fields = Vec::from_iter((0..6).map(|word| Field {
+            name: format!("x{word}"),
+            word,
+            shift: 0,
+            width: 64,
+            code_exponents: None,
+        }));
+        let codec = Codec::new(&fields, 6).derive_codec(&[0..256, 256..320, 320..384]);
+        let (mut sample, mut random) = (StateSample::new(6), fastrand::Rng::with_seed(0));
+        let (mut keys, mut hashes, mut scratch) = ([0; 3], Vec::new(), Default::default());
+        let mut next_sample = 0;
+        for index in 0..4_000_000 {
+            let value_count = 1 << random.u32(..20);
+            let value = random.u64(..value_count);
+            let values = [value, value, value, value, random.u64(..4), random.u64(..4)];
+            let state = values.map(|value| hash_word(0, value));
+            let rows = Rows::new(&mut keys[..], 3);
+            codec.encode_states(Rows::new(&state, 6), rows, &mut hashes, &mut scratch);
+            if index == next_sample {
+                next_sample += sample.add_state(&state);
+            }
+        }
+        let previous_counts = [(0..256, 100_000), (256..320, 4), (320..384, 4)];
+        let proposal = propose_codec(&codec, &previous_counts, &sample, 1 << 30);
+        let ranges = proposal.map(|it| Vec::from_iter(it.list_dictionaries().map(|it| it.0)));
+        assert!(
+            ranges
+                .iter()
+                .flatten()
+                .all(|it| it.start >= 256 || it.end <= 256),
+            "{ranges:?}"
+        );
+    }
 }

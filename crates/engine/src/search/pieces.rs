@@ -20,6 +20,8 @@ const BARRIERS_PER_PIECE: u64 = 100;
 const MIN_ENTRIES_PER_THREAD: u64 = 256;
 /// A search without other members loses progress only with its process.
 const LONE_PIECE_MICROS: u64 = 10_000_000;
+/// Its pieces grow to half of its age, up to this. A level in pieces is sorted twice, and loses its breadth-first order.
+const MAX_LONE_PIECE_MICROS: u64 = 60_000_000;
 /// After a shorter level, the next one checks the traffic, and is undone if its epoch ends first.
 const MIN_BARRIERS_PER_COMMIT: u64 = 50;
 /// A level that is not closed yet is expected to grow like the last one, within these factors.
@@ -133,7 +135,11 @@ pub fn select_piece_end(
             .unwrap_or(1);
         let min_length =
             MIN_ENTRIES_PER_THREAD * u64::from(thread_count) * search.balancer.used_count;
-        let count = (micros / compute_piece_micros(capacities.len()) as f64).round() as u64;
+        let piece_micros = match capacities.len() {
+            1 => (ledger.elapsed_micros / 2).clamp(LONE_PIECE_MICROS, MAX_LONE_PIECE_MICROS),
+            member_count => compute_piece_micros(member_count),
+        };
+        let count = (micros / piece_micros as f64).round() as u64;
         count.min((rows.end - rows.start) / min_length) as u32
     };
     fractions.start + (fractions.end - fractions.start).div_ceil(piece_count.max(1))

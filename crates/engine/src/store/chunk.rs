@@ -95,6 +95,11 @@ impl ChunkSlice {
         Ok(())
     }
 
+    /// Whether both slices need one decoded block.
+    pub fn shares_block(&self, other: &Self) -> bool {
+        matches!((&self.source, &other.source), (ChunkSource::Saved(left), ChunkSource::Saved(right)) if Arc::ptr_eq(left, right))
+    }
+
     /// Cuts the slice into ones of at most `length` entries.
     pub fn split_slice(self, length: usize) -> impl Iterator<Item = Self> {
         (self.range.clone().step_by(length)).map(move |start| Self {

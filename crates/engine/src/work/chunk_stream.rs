@@ -43,4 +43,17 @@ impl<'a, S: StateSpace> ChunkStream<'a, S> {
         }
         Ok(self.current.1.next().map(|chunk| (self.current.0, chunk)))
     }
+
+    /// Like [`Self::take_chunk`], with the following chunks of the same block. Other threads would wait while one decodes it.
+    pub fn take_block_chunks(&mut self) -> io::Result<Option<(u32, Vec<ChunkSlice>)>> {
+        let Some((level, first)) = self.take_chunk()? else {
+            return Ok(None);
+        };
+        let following = self.current.1.as_slice().iter();
+        let count = following.take_while(|it| it.shares_block(&first)).count();
+        let chunks = [first]
+            .into_iter()
+            .chain(self.current.1.by_ref().take(count));
+        Ok(Some((level, chunks.collect())))
+    }
 }

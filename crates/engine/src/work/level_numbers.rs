@@ -280,7 +280,7 @@ pub fn read_origins<S: StateSpace>(
     select: impl Fn(u128) -> Option<u128> + Sync,
 ) -> RoundResult<Vec<u128>> {
     let space = round.destinations.space;
-    round.run_tasks(chunks, |state, chunk| {
+    round.run_slices(chunks, |state, chunk, _| {
         let mut entries = Vec::new();
         chunk.read_entries(space, &mut state.context, &mut entries)?;
         let origins = list_origins(space, numbering, &entries).into_iter();

@@ -19,7 +19,7 @@ pub fn sample_level<S: StateSpace>(round: &mut Round<S>, ledger: &Ledger) -> Rou
         sample_size as f64 / ledger.levels.read_level(level as usize).entry_count as f64;
     let chunks = shards.list_chunks(level)?;
     let tasks = Vec::from_iter((0..).zip(chunks));
-    let sample = round.run_tasks(&tasks, |state, (seed, chunk)| {
+    let sample = round.run_slices(&tasks, |state, (seed, chunk), _| {
         let (mut entries, mut random) = (Vec::new(), fastrand::Rng::with_seed(*seed));
         chunk.read_entries(space, &mut state.context, &mut entries)?;
         let entries = entries.chunks_exact(space.get_entry_length());

@@ -103,18 +103,20 @@ impl OrderedEntries {
             let length = (entry_count / (count * thread_count)).min(get_max_run_length(space));
             length.max(MIN_BUCKET_LENGTH)
         });
-        let sorted_runs = round.run_tasks(&group_chunks(chunks, run_length), |state, chunks| {
-            let (mut entries, mut buffer) = (Vec::new(), Vec::new());
-            entries.reserve_exact(chunks.iter().map(|it| it.range.len() * stride).sum());
-            for chunk in *chunks {
-                chunk.read_entries(space, &mut state.context, &mut buffer)?;
-                entries.extend_from_slice(&buffer);
-            }
-            sort_entries(Rows::new(&entries, stride), &mut buffer);
-            let parents = Vec::from_iter(buffer.chunks_exact(stride).map(|it| get_origin(it)[0]));
-            let packed = space.pack_entries(&mut state.context, &buffer);
-            Ok(vec![(packed, parents)])
-        })?;
+        let sorted_runs =
+            round.run_slices(&group_chunks(chunks, run_length), |state, chunks, _| {
+                let (mut entries, mut buffer) = (Vec::new(), Vec::new());
+                entries.reserve_exact(chunks.iter().map(|it| it.range.len() * stride).sum());
+                for chunk in *chunks {
+                    chunk.read_entries(space, &mut state.context, &mut buffer)?;
+                    entries.extend_from_slice(&buffer);
+                }
+                sort_entries(Rows::new(&entries, stride), &mut buffer);
+                let parents =
+                    Vec::from_iter(buffer.chunks_exact(stride).map(|it| get_origin(it)[0]));
+                let packed = space.pack_entries(&mut state.context, &buffer);
+                Ok(vec![(packed, parents)])
+            })?;
         let (packed_runs, parents): (Vec<_>, Vec<_>) = sorted_runs.into_iter().unzip();
         let boundaries = select_boundaries(parents.iter().map(|it| &it[..]), bucket_length);
         let indexes = Vec::from_iter(0..parents.len());

@@ -148,14 +148,7 @@ pub fn run_step<S: StateSpace>(
             StepResult::Distribution(space.propose_distribution(context, &samples, member_count)?)
         }
         RoundStep::MeasureShards(measurement) => StepResult::Measurements(ShardMeasurements {
-            parts: round.visit_shards(|state, shard| {
-                transfer::split_shard_into_parts(
-                    &mut state.context,
-                    shard,
-                    *measurement,
-                    destinations,
-                )
-            })?,
+            parts: transfer::split_shards_into_parts(round, *measurement)?,
             efforts: vec![(input.member, effort)],
         }),
         RoundStep::Transfer => {

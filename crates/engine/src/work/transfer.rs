@@ -6,7 +6,6 @@ use parking_lot::Mutex;
 
 use super::chunk_stream::ChunkStream;
 use super::round::Round;
-use super::router::Destinations;
 use super::threads::ThreadState;
 use crate::error::RoundResult;
 use crate::search::placement::ShardPart;
@@ -20,51 +19,79 @@ use crate::store::inbox::Channel;
 /// A shard is cut by the placements of at most about this many of its entries.
 const MAX_SAMPLE_COUNT: u64 = 1 << 16;
 
-/// Returns a shard as parts. A core is never cut.
-pub fn split_shard_into_parts<S: StateSpace>(
-    context: &mut S::Context,
-    shard: &OwnedShard<S>,
+/// Returns the owned shards as parts. All threads sample those that are too large, which may be very few.
+pub fn split_shards_into_parts<S: StateSpace>(
+    round: &mut Round<S>,
     MeasureShardsStep {
         part_size,
         first_level,
         ..
     }: MeasureShardsStep,
-    destinations: &Destinations<S>,
 ) -> RoundResult<Vec<ShardPart>> {
-    let (space, history) = (destinations.space, &shard.states.lock().history);
-    let mut remaining_count =
-        history.get_entry_count() - history.count_entries_below(first_level)?;
-    let stride = remaining_count.div_ceil(MAX_SAMPLE_COUNT);
-    let (mut placements, mut entries, mut position) = (Vec::new(), Vec::new(), 0..);
-    let mut hashes = Vec::new();
-    let (mut chunks, mut next_level) = (Vec::new(), first_level);
-    while remaining_count > part_size.saturating_mul(2)
-        && let Some(level) = history.find_next_level(next_level)?
-    {
-        chunks.extend(history.list_chunks(level)?);
-        next_level = level + 1;
-    }
-    for chunk in chunks {
-        space.get_compiled().check_abort()?;
-        chunk.read_entries(space, context, &mut entries)?;
-        space.hash_cores(context, &entries, &mut hashes);
-        for (&hash, _) in
-            (hashes.iter().zip(&mut position)).filter(|(_, position)| position % stride == 0)
+    let (destinations, space) = (round.destinations, round.destinations.space);
+    let (mut tasks, mut entry_counts) = (Vec::new(), Vec::new());
+    for (index, shard) in destinations.shards.owned.iter().enumerate() {
+        let history = &shard.states.lock().history;
+        let entry_count = history.get_entry_count() - history.count_entries_below(first_level)?;
+        entry_counts.push(entry_count);
+        let (mut position, mut next_level) = (0_usize, first_level);
+        while entry_count > part_size.saturating_mul(2)
+            && let Some(level) = history.find_next_level(next_level)?
         {
-            placements.push(destinations.table.get_placement(hash));
+            for chunk in history.list_chunks(level)? {
+                position += chunk.range.len();
+                tasks.push((index, position - chunk.range.len(), chunk));
+            }
+            next_level = level + 1;
         }
     }
-    placements.sort_unstable();
+    let mut samples = round.run_slices(&tasks, |state, (index, position, chunk), _| {
+        let (mut entries, mut hashes) = (Vec::new(), Vec::new());
+        chunk.read_entries(space, &mut state.context, &mut entries)?;
+        let stride = compute_sample_stride(entry_counts[*index]) as usize;
+        let entries = entries.chunks_exact(space.get_entry_length());
+        let sampled = (entries.skip(position.next_multiple_of(stride) - position)).step_by(stride);
+        let sampled = Vec::from_iter(sampled.flatten().copied());
+        space.hash_cores(&mut state.context, &sampled, &mut hashes);
+        let placements = hashes
+            .iter()
+            .map(|&it| destinations.table.get_placement(it));
+        Ok(Vec::from_iter(placements))
+    })?;
+    round.threads.pool.sort_values(&mut samples);
+    let shards = destinations.shards.owned.iter().zip(entry_counts);
+    let parts = shards.flat_map(|(shard, entry_count)| {
+        let [start, end] = [shard.range.start, shard.range.end]
+            .map(|bound| samples.partition_point(|&it| it < bound));
+        let whole = ShardPart {
+            assignment: Assignment {
+                range: shard.range.clone(),
+                owner: destinations.shards.member,
+                position: Position::default(),
+            },
+            entry_count,
+        };
+        split_part(whole, &samples[start..end], part_size)
+    });
+    Ok(parts.collect())
+}
 
+fn compute_sample_stride(entry_count: u64) -> u64 {
+    entry_count.div_ceil(MAX_SAMPLE_COUNT)
+}
+
+/// Cuts `whole` by the ascending `placements` of its sample. A core is never cut.
+fn split_part(whole: ShardPart, placements: &[u64], part_size: u64) -> Vec<ShardPart> {
+    let (stride, mut remaining_count) =
+        (compute_sample_stride(whole.entry_count), whole.entry_count);
     let create_part = |range, entry_count| ShardPart {
         assignment: Assignment {
             range,
-            owner: destinations.shards.member,
-            position: Position::default(),
+            ..whole.assignment.clone()
         },
         entry_count,
     };
-    let (mut parts, mut start, mut entry_count) = (Vec::new(), shard.range.start, 0);
+    let (mut parts, mut start, mut entry_count) = (Vec::new(), whole.assignment.range.start, 0);
     for equal_placements in placements.chunk_by(u64::eq) {
         if entry_count >= part_size {
             parts.push(create_part(start..equal_placements[0], entry_count));
@@ -73,8 +100,11 @@ pub fn split_shard_into_parts<S: StateSpace>(
         }
         entry_count += stride * equal_placements.len() as u64;
     }
-    parts.push(create_part(start..shard.range.end, remaining_count));
-    Ok(parts)
+    parts.push(create_part(
+        start..whole.assignment.range.end,
+        remaining_count,
+    ));
+    parts
 }
 
 /// Sends every level of the shards that the map no longer has. Their chains stay.
@@ -90,13 +120,19 @@ pub fn redistribute_shards<S: StateSpace>(round: &mut Round<S>) -> RoundResult {
     let chunks = Mutex::new(ChunkStream::new(retired)?);
     let count_entries = |shard: &Arc<OwnedShard<S>>| shard.states.lock().history.get_entry_count();
     let entry_count: u64 = retired.iter().map(count_entries).sum();
-    let take_chunk = || Ok(chunks.lock().take_chunk()?);
-    round.run_task_stream(entry_count as usize, take_chunk, |state, (level, chunk)| {
-        let (context, mut entries) = (&mut state.context, Vec::new());
-        chunk.read_entries(destinations.space, context, &mut entries)?;
-        let channel = Channel::Transfers(level);
-        (state.router).send_rows(channel, (&entries, Form::Entries), context, destinations)
-    })
+    let take_chunks = || Ok(chunks.lock().take_block_chunks()?);
+    round.run_task_stream(
+        entry_count as usize,
+        take_chunks,
+        |state, (level, chunks)| {
+            let (context, mut entries) = (&mut state.context, Vec::new());
+            chunks.iter().try_for_each(|chunk| {
+                chunk.read_entries(destinations.space, context, &mut entries)?;
+                let channel = Channel::Transfers(level);
+                (state.router).send_rows(channel, (&entries, Form::Entries), context, destinations)
+            })
+        },
+    )
 }
 
 /// Inserts the transferred levels of a new shard, which then has `level_count`.

@@ -66,7 +66,7 @@ pub struct RunArguments {
     /// Check the states through level N, and expand those below it
     #[arg(long, value_name = "N")]
     pub max_depth: Option<u32>,
-    /// Find a shortest schedule that hits this cover
+    /// Find a shortest schedule that hits this cover or, in TLA+, reaches this state predicate
     #[arg(long, value_name = "COVER")]
     pub witness: Option<String>,
     #[command(flatten)]

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use fleetcheck_job::tla::{TlaError, check_modules};
 use fleetcheck_job::{RunResult, RunSpec, SourceFile, collect_imports, find_module_path};
 
 use crate::exit::CommandError;
@@ -24,7 +25,7 @@ pub struct ModelArguments {
     pub libraries: Vec<PathBuf>,
 }
 
-fn has_tla_extension(path: &Path) -> bool {
+pub fn has_tla_extension(path: &Path) -> bool {
     (path.extension()).is_some_and(|extension| extension.eq_ignore_ascii_case("tla"))
 }
 
@@ -72,6 +73,18 @@ impl ModelArguments {
     /// Reads the files into a specification with default options.
     pub fn create_spec(&self) -> Result<RunSpec> {
         self.create_spec_with_config(None)
+    }
+
+    /// Returns the names of the files that were read, and the first error of the modules.
+    pub fn parse_modules(&self) -> Result<(Vec<String>, Option<TlaError>)> {
+        let root = read_source(&self.path)?;
+        let mut file_names = vec![root.name.clone()];
+        let find_module = &mut |name: &str| {
+            self.find_module(name)
+                .inspect(|it| file_names.extend(it.iter().map(|it| it.name.clone())))
+        };
+        let error = check_modules(root, find_module).err();
+        Ok((file_names, error))
     }
 
     /// Reads the TLA+ module `name`, if a searched directory has it.

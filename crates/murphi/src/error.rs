@@ -17,6 +17,8 @@ pub struct ModelError {
     pub position: Option<(u32, u32)>,
     /// Each message with the file name, line, column and source line.
     pub report: String,
+    /// The further causes of `report`.
+    pub later_errors: Vec<ModelError>,
 }
 
 /// An error that has not been rendered against its source yet.
@@ -60,6 +62,7 @@ impl Diagnostic {
             message: rendered.message,
             position: rendered.column.map(|column| (line, column)),
             report: rendered.report,
+            later_errors: Vec::new(),
         }
     }
 }
@@ -73,6 +76,7 @@ pub(crate) fn render_diagnostics(
     let errors = (diagnostics.iter()).map(|diagnostic| diagnostic.render(file_name, source));
     let combined = errors.reduce(|first, next| ModelError {
         report: format!("{}\n\n{}", first.report, next.report),
+        later_errors: [first.later_errors, vec![next]].concat(),
         ..first
     });
     combined.expect("a failure has a diagnostic")

@@ -51,7 +51,8 @@ pub fn apply_config(
     let mut decomposer = Decomposer::new(specification, interpreter);
     let only_checks_assumptions = specification.variables.is_empty()
         && config.list_formula_names().count()
-            == config.postconditions.len() + config.specification.iter().count();
+            == config.postconditions.len()
+                + config.specification.iter().chain(&config.alias).count();
     let behavior = match (&config.specification, &config.init, &config.next) {
         (_, None, None) if only_checks_assumptions => None,
         (Some(name), None, None) => {

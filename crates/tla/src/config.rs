@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::syntax::Cursor;
-use crate::syntax::ast::Name;
+use crate::syntax::ast::{Name, Syntax};
 use crate::syntax::lexer::{TokenKind, tokenize_text};
 use crate::{Diagnostic, Result, SymbolTable, Value};
 
@@ -27,6 +27,8 @@ pub(crate) struct Config {
     pub postconditions: Vec<Name>,
     /// From `--witness`.
     pub witness: Option<Name>,
+    /// By its text, each formula of an option that is no name.
+    pub expressions: BTreeMap<String, Syntax>,
     pub check_deadlock: Option<bool>,
     /// The modules are only checked, and nothing is evaluated.
     pub allows_unassigned_constants: bool,
@@ -148,6 +150,26 @@ pub fn remove_property(text: &str, name: &str) -> Option<String> {
         new_text.replace_range(start..end, &" ".repeat(end - start));
     }
     (new_text != text).then_some(new_text)
+}
+
+/// Returns the configuration `text` without its `ALIAS`.
+pub fn remove_alias(text: &str) -> String {
+    let config = parse_config(text, 1, &mut SymbolTable::default()).unwrap_or_default();
+    let tokens = tokenize_text(text, 1).unwrap_or_default();
+    let pair = tokens.windows(2).find(|it| {
+        config
+            .alias
+            .as_ref()
+            .is_some_and(|name| name.span.start == it[1].span.start)
+    });
+    match pair.zip(config.alias) {
+        Some((pair, name)) => [
+            &text[..pair[0].span.start as usize],
+            &text[name.span.end as usize..],
+        ]
+        .concat(),
+        None => text.to_owned(),
+    }
 }
 
 /// Parses all of `text` as the right side of `name = value`. `@` may precede a model value.

@@ -38,7 +38,7 @@ mod view;
 
 pub use builtin::*;
 pub use commutative_recursion::CommutativeRecursion;
-pub use config::remove_property;
+pub use config::{remove_alias, remove_property};
 pub use data_files::DataReader;
 pub use fleetcheck_frontend::DoubtName;
 pub use inference::COUNTER_STEP_LIMIT;

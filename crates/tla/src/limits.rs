@@ -1,5 +1,8 @@
 //! Limits on specifications. `docs/tla.md` lists them.
 
+/// The errors that are reported after the first.
+pub(crate) const ERROR_LIMIT: usize = 50;
+
 /// Levels of nested expressions, modules and configuration values.
 pub(crate) const NESTING_LIMIT: usize = 500;
 /// Definitions after the expansion of all instances, and conjuncts of temporal formulas.

@@ -34,6 +34,8 @@ use crate::search_values::{
 };
 use crate::source::is_builtin_source;
 use crate::syntax::ast::Name;
+use crate::syntax::lexer::{Token, TokenKind, tokenize_text};
+use crate::syntax::{Cursor, parse_expression};
 use crate::{Diagnostic, ErrorKind, Level, Result, SourceFile, SourceRange, Span, Specification};
 
 /// A diagnostic with its file name, position and source line.
@@ -45,6 +47,8 @@ pub struct TlaError {
     /// The report without the position and the source line.
     pub message: String,
     pub range: Option<Box<SourceRange>>,
+    /// The further errors of the same file.
+    pub later_errors: Vec<TlaError>,
 }
 
 impl Specification {
@@ -66,6 +70,7 @@ impl Specification {
             report,
             message,
             range: diagnostic.span.map(|it| self.get_range(it).into()),
+            later_errors: Vec::new(),
         }
     }
 }
@@ -75,8 +80,10 @@ impl Specification {
 pub struct Inputs {
     /// Maps names to values in the syntax of the configuration, whose entries they replace.
     pub constants: BTreeMap<String, String>,
-    /// Names a state predicate.
+    /// A state predicate.
     pub witness: Option<String>,
+    /// An expression that replaces the `ALIAS`.
+    pub alias: Option<String>,
     pub environment: Environment,
     pub java_operators: Vec<JavaOperator>,
     /// The files for `JsonDeserialize`, with the names that the specification gives them.
@@ -103,6 +110,21 @@ pub(crate) fn load_sources(
 ) -> std::result::Result<Specification, TlaError> {
     read_sources(sources, |specification, inputs, find_module| {
         fill_specification(specification, inputs, find_module, stop)
+    })
+}
+
+/// As [`load_sources`], with `expression` as the `ALIAS`.
+pub(crate) fn load_with_alias(
+    sources: &Sources,
+    expression: &str,
+    stop: &CancellationToken,
+) -> std::result::Result<Specification, TlaError> {
+    read_sources(sources, |specification, inputs, find_module| {
+        let inputs = Inputs {
+            alias: Some(expression.to_owned()),
+            ..inputs.clone()
+        };
+        fill_specification(specification, &inputs, find_module, stop)
     })
 }
 
@@ -191,7 +213,16 @@ fn read_files<T>(
         sources,
         ..Specification::default()
     };
-    read(&mut specification).map_err(|diagnostic| specification.render_diagnostic(&diagnostic))
+    read(&mut specification).map_err(|first| {
+        let others = (specification.later_errors.iter()).filter(|it| it.span != first.span);
+        TlaError {
+            later_errors: (others
+                .unique_by(|it| it.span)
+                .map(|it| specification.render_diagnostic(it)))
+            .collect(),
+            ..specification.render_diagnostic(&first)
+        }
+    })
 }
 
 fn read_sources<T>(
@@ -206,6 +237,7 @@ fn read_sources<T>(
     let inputs = Inputs {
         constants: normalize_booleans(sources.constants, &config.text),
         witness: sources.witness.map(str::to_owned),
+        alias: None,
         environment: sources.environment.clone(),
         java_operators: sources.java_operators.to_vec(),
         data_files: sources
@@ -252,6 +284,7 @@ pub fn load_files(
             message: report.clone(),
             report,
             range: None,
+            later_errors: Vec::new(),
         })
     };
     let find_module = &mut |name: &str| {
@@ -335,10 +368,40 @@ fn resolve_specification(
     find_module: &mut ModuleFinder,
 ) -> Result<(Config, Formulas)> {
     let mut config = read_config(specification, &inputs.constants)?;
-    config.witness = inputs.witness.as_ref().map(|name| Name {
-        text: name.to_owned(),
-        span: add_option_source(&mut specification.sources, "--witness".to_owned(), name),
-    });
+    let mut add_formula = |option: &str, text: &String| -> Result<Name> {
+        let span = add_option_source(&mut specification.sources, option.to_owned(), text);
+        let tokens = tokenize_text(text, span.file)?;
+        let is_name_part = |it: &Token| {
+            matches!(
+                it.kind,
+                TokenKind::Identifier(_) | TokenKind::Symbol("!") | TokenKind::End
+            )
+        };
+        if !tokens.iter().all(is_name_part) || tokens.len() == 1 {
+            let cursor = &mut Cursor::new(&tokens);
+            config
+                .expressions
+                .insert(text.clone(), parse_expression(cursor)?);
+            if *cursor.peek_kind(0) != TokenKind::End {
+                return Err(cursor.report_unexpected("the end of the expression"));
+            }
+        }
+        Ok(Name {
+            text: text.clone(),
+            span,
+        })
+    };
+    let witness = inputs
+        .witness
+        .as_ref()
+        .map(|it| add_formula("--witness", it))
+        .transpose()?;
+    let alias = inputs
+        .alias
+        .as_ref()
+        .map(|it| add_formula("the expression", it))
+        .transpose()?;
+    (config.witness, config.alias) = (witness, alias.or(config.alias.take()));
     let module_set = ModuleSet::load(specification, find_module)?;
     specification.name = module_set.root_name.clone();
     let formulas = resolve_modules(specification, &module_set, &config, &inputs.java_operators)?;

@@ -319,12 +319,13 @@ fn parse_builtin(
         name: format!("{BUILTIN_DIRECTORY}{}.tla", builtin.name),
         text: builtin.text.to_owned(),
     });
-    Ok(parse_file(specification, specification.sources.len() - 1, true)?.remove(0))
+    let file = specification.sources.len() - 1;
+    Ok(parse_file(specification, file, true)?.remove(0))
 }
 
 /// Returns at least one module.
 fn parse_file(
-    specification: &Specification,
+    specification: &mut Specification,
     file: usize,
     is_builtin: bool,
 ) -> Result<Vec<ParsedModule>> {
@@ -338,7 +339,10 @@ fn parse_file(
                 strings: cursor.strings,
                 tokens,
             }),
-            Err(error) if modules.is_empty() => return Err(error),
+            Err(error) if modules.is_empty() => {
+                specification.later_errors = cursor.later_errors;
+                return Err(error);
+            }
             // Text after the first module need not be TLA+.
             Err(_) => {}
         }

@@ -63,6 +63,8 @@ pub struct Specification {
     pub mode_span: Option<Span>,
     /// An evaluation has effects, so it must repeat what TLC repeats. See [`Self::bind_registers`].
     pub has_registers: bool,
+    /// While a load fails, the errors after the one that it returns.
+    pub later_errors: Vec<Diagnostic>,
     pub check_deadlock: bool,
     /// The doubts that are known before a search.
     pub doubts: Vec<Doubt>,

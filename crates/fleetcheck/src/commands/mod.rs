@@ -7,10 +7,12 @@ mod cluster_arguments;
 mod cluster_shape;
 mod delete;
 mod diff;
+mod eval;
 mod export;
 mod init;
 mod mutate;
 mod node;
+mod parse;
 mod pause;
 mod replay;
 mod report;
@@ -72,6 +74,10 @@ pub enum Command {
     Report(report::ReportArguments),
     /// Compare two saved runs
     Diff(diff::DiffArguments),
+    /// List the errors of a model, without checking it
+    Parse(parse::ParseArguments),
+    /// Evaluate a TLA+ expression, also at a step of a schedule
+    Eval(eval::EvalArguments),
     /// Check a TLA+ specification with the options, messages and exit codes of TLC
     Tlc(ToolArguments),
     /// Stand in for `java`, for the scripts and editors that run the TLA+ tools
@@ -125,6 +131,8 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Suite(arguments) => suite::run_suite(&arguments),
         Command::Report(arguments) => report::run_report(&arguments),
         Command::Diff(arguments) => diff::run_diff(&arguments),
+        Command::Parse(arguments) => parse::run_parse(&arguments),
+        Command::Eval(arguments) => eval::run_eval(&arguments),
         Command::Translate(arguments) => translate::run_translate(&arguments),
         Command::Export(arguments) => export::run_export(&arguments),
         Command::Init(arguments) => init::run_init(&arguments),

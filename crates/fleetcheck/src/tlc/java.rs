@@ -9,7 +9,6 @@ use fleetcheck_job::tla::{TlaError, has_algorithm};
 
 use super::flags::{Flags, complete_path};
 use super::messages::{TlcStatus, format_parser_output};
-use super::session::parse_modules;
 use crate::commands::translate::translate_file;
 use crate::console::{print_stderr, print_stdout};
 use crate::files::{read_text_file, write_file};
@@ -106,7 +105,7 @@ fn run_parser(arguments: &[String], flags: &mut Flags) -> Result<TlcStatus> {
             "unrecognized option: {argument}"
         );
         flags.spec_path = complete_path(argument, ".tla");
-        let (file_names, error) = parse_modules(&flags.create_model_arguments()?)?;
+        let (file_names, error) = flags.create_model_arguments()?.parse_modules()?;
         print_stdout(&format_parser_output(
             file_names.iter().map(String::as_str),
             error.as_ref(),

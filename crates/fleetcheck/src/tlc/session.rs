@@ -3,7 +3,7 @@
 use anyhow::{Result, bail};
 use fleetcheck_engine::{DeadlockMode, SearchOrder};
 use fleetcheck_job::tla::frontend::{CheckedSpecification, Refusal, explain_refusal};
-use fleetcheck_job::tla::{ErrorKind, TlaError, check_modules, remove_property};
+use fleetcheck_job::tla::{ErrorKind, TlaError, remove_property};
 use fleetcheck_job::{DoubtName, PropertyKind, RunResult, RunSpec, Verdict};
 use itertools::Itertools;
 
@@ -15,7 +15,7 @@ use super::messages::{Code, Printer, TlcStatus, format_parser_output, format_ran
 use crate::arguments::RunArguments;
 use crate::exit::{ExitStatus, classify_error};
 use crate::files::{validate_outputs, write_file};
-use crate::model_files::{ModelArguments, list_model_paths, read_source};
+use crate::model_files::{ModelArguments, list_model_paths};
 use crate::runner::{Runner, StopCondition, StopReason, validate_input};
 
 const SUCCESS_TEXT: &str = "Model checking completed. No error has been found.";
@@ -37,19 +37,6 @@ impl Flags {
             .concat(),
         })
     }
-}
-
-/// Returns the names of the files that were read, and the first error of the modules.
-pub fn parse_modules(model: &ModelArguments) -> Result<(Vec<String>, Option<TlaError>)> {
-    let root = read_source(&model.path)?;
-    let mut file_names = vec![root.name.clone()];
-    let find_module = &mut |name: &str| {
-        model
-            .find_module(name)
-            .inspect(|it| file_names.extend(it.iter().map(|it| it.name.clone())))
-    };
-    let error = check_modules(root, find_module).err();
-    Ok((file_names, error))
 }
 
 impl Session<'_> {
@@ -131,7 +118,7 @@ impl Session<'_> {
         stop: &StopCondition,
     ) -> Result<TlcStatus> {
         let printer = self.printer;
-        let (file_names, module_error) = parse_modules(model)?;
+        let (file_names, module_error) = model.parse_modules()?;
         printer.print_parser_output(&format_parser_output(
             file_names.iter().map(String::as_str),
             module_error.as_ref(),

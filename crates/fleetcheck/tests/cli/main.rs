@@ -23,6 +23,7 @@ mod distributed_results;
 mod documentation;
 mod doubt_recovery;
 mod doubts;
+mod edit_loop;
 mod edited_models;
 mod environment;
 mod fairness;

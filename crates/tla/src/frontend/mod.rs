@@ -1,6 +1,7 @@
 //! A specification as the language-neutral interface sees it, apart from lowering.
 
 mod causes;
+mod evaluation;
 mod graph;
 mod logged_values;
 mod mutations;
@@ -20,6 +21,7 @@ use fleetcheck_frontend::{Oracle, Outline, PropertyKind, SourceError, Sources, V
 use fleetcheck_model::CancellationToken;
 use indexmap::IndexSet;
 
+pub use self::evaluation::evaluate_expression;
 pub use self::graph::GraphEdge;
 pub use self::ranges::DefinitionRanges;
 pub use self::refusal::{Refusal, explain_refusal};

@@ -110,7 +110,12 @@ pub(crate) fn resolve_modules(
     let overrides = overrides::apply_overrides(resolver, &root.scope)?;
     let mut formulas = Formulas::new();
     for name in config.list_formula_names() {
-        let formula = references::resolve_qualified_name(resolver, &root.scope, name, Vec::new())?;
+        let formula = match config.expressions.get(&name.text) {
+            Some(syntax) => {
+                expressions::resolve_expression(resolver, &mut root.scope.clone(), syntax)?
+            }
+            None => references::resolve_qualified_name(resolver, &root.scope, name, Vec::new())?,
+        };
         formulas.insert(name.text.clone(), formula);
     }
     let mut assumptions = root.assumptions.clone();

@@ -12,7 +12,7 @@ use super::instances::{Instantiation, resolve_instance};
 use super::scope::{Scope, ScopeEntry, Target, Visibility};
 use crate::community::Recognition;
 use crate::library::NON_NATIVE_OPERATORS;
-use crate::limits::grow_stack;
+use crate::limits::{ERROR_LIMIT, grow_stack};
 use crate::parsed_module::ParsedModule;
 use crate::syntax::ast::{self, Module, Name, Unit};
 use crate::{Builtin, Diagnostic, Expr, ExprKind, Named, Result};
@@ -137,8 +137,27 @@ fn resolve_module<'a>(
     for name in &module.extends {
         builder.add_extended_module(name)?;
     }
+    let (mut errors, local_count) = (Vec::new(), builder.exports.scope.locals.len());
     for unit in &module.units {
-        builder.add_unit(unit)?;
+        match (builder.add_unit(unit), unit) {
+            (Err(error), Unit::Definition(_) | Unit::Assumption(..))
+                if builder.resolver.config.allows_unassigned_constants
+                    && errors.len() < ERROR_LIMIT =>
+            {
+                errors.push(*error);
+                builder.declare_invalid_unit(unit, local_count);
+            }
+            (Err(error), _) => {
+                errors.push(*error);
+                break;
+            }
+            (Ok(()), _) => {}
+        }
+    }
+    if !errors.is_empty() {
+        let first = errors.remove(0);
+        builder.resolver.specification.later_errors.extend(errors);
+        return Err(first.into());
     }
     builder.recursive.check_all_defined()?;
     Ok(builder.exports)
@@ -176,6 +195,16 @@ impl<'a> ModuleBuilder<'a, '_> {
             }
         }
         Ok(())
+    }
+
+    /// Lets later units use the name of a `unit` that has an error, so that they report only their own.
+    fn declare_invalid_unit(&mut self, unit: &Unit, local_count: usize) {
+        self.exports.scope.locals.truncate(local_count);
+        if let Unit::Definition(definition) = unit
+            && let Ok((_, binding)) = self.declare(&definition.name, &definition.get_signature())
+        {
+            _ = (self.exports.scope).declare(&definition.name, binding, Visibility::Public);
+        }
     }
 
     fn add_unit(&mut self, unit: &'a Unit) -> Result<()> {

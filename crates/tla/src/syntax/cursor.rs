@@ -16,6 +16,8 @@ pub struct Cursor<'a> {
     pub is_in_statement: bool,
     /// The consumed string literals, in the order in which TLC ranks them.
     pub strings: Vec<String>,
+    /// The errors of a module after the one that its parser returns.
+    pub later_errors: Vec<Diagnostic>,
 }
 
 impl<'a> Cursor<'a> {
@@ -27,6 +29,7 @@ impl<'a> Cursor<'a> {
             depth: 0,
             is_in_statement: false,
             strings: Vec::new(),
+            later_errors: Vec::new(),
         }
     }
 

@@ -3,8 +3,10 @@
 use super::ast::{Definition, Instance, Module, Name, Parameter, SyntaxKind, Unit};
 use super::expressions::{finish_syntax, parse_argument, parse_expression};
 use super::keywords::parse_bound;
+use super::lexer::TokenKind;
 use super::operators::{Operator, is_postfix};
 use super::{Cursor, proofs};
+use crate::limits::ERROR_LIMIT;
 use crate::{Binder, Result};
 
 pub fn parse_module(cursor: &mut Cursor) -> Result<Module> {
@@ -16,15 +18,51 @@ pub fn parse_module(cursor: &mut Cursor) -> Result<Module> {
         true => cursor.parse_list(Cursor::expect_identifier)?,
         false => Vec::new(),
     };
-    let mut units = Vec::new();
+    let (mut units, is_top_level) = (Vec::new(), cursor.depth == 0);
     while !cursor.accept_symbol("====") {
-        units.extend(parse_unit(cursor)?);
+        let start = cursor.index;
+        match parse_unit(cursor) {
+            Ok(unit) => units.extend(unit),
+            Err(error) => {
+                if is_top_level {
+                    find_later_errors(cursor, start);
+                }
+                return Err(error);
+            }
+        }
     }
     Ok(Module {
         name,
         extends,
         units,
     })
+}
+
+/// Parses on after the invalid unit at the token `start`, from the next definition that is not indented further.
+fn find_later_errors(cursor: &mut Cursor, mut start: usize) {
+    while cursor.later_errors.len() < ERROR_LIMIT {
+        (cursor.index, cursor.bullet_column, cursor.depth) = (start, 0, 0);
+        let column = cursor.get_token(0).column;
+        loop {
+            cursor.advance();
+            let is_definition =
+                cursor.is_identifier(0) && matches!(cursor.peek_symbol(1), "==" | "(" | "[");
+            match cursor.peek_kind(0) {
+                TokenKind::End | TokenKind::Symbol("====") => return,
+                _ if is_definition && cursor.get_token(0).column <= column => break,
+                _ => {}
+            }
+        }
+        let error = loop {
+            start = cursor.index;
+            if cursor.peek_symbol(0) == "====" {
+                return;
+            } else if let Err(error) = parse_unit(cursor) {
+                break error;
+            }
+        };
+        cursor.later_errors.push(*error);
+    }
 }
 
 /// Returns `None` for a unit that does not affect model checking.

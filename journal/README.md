@@ -30,6 +30,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [PlusCal](design/pluscal.md) | One translator serves `translate`, algorithms without a translation, and the check for stale ones |
 | [TLC's interface](design/tlc-interface.md) | `tlc` formats the result of an ordinary run, and enumerates states again where TLC's order matters |
 | [Sequential search](design/sequential-search.md) | Registers and the length of the queue get TLC's meaning with one worker, in the interpreter |
+| [Profile](design/profile.md) | A value seems unbounded if a cycle of steps that increases it can be repeated 1,000 times |
 | [Simulation](design/simulation.md) | Random walks find the defects that lie beyond a breadth-first search |
 | [Required walks](design/required-walks.md) | The walks that a verdict waits for are independent segments, which threads and members share |
 | [Locality](design/locality.md) | How the first engine chose its leaf; replaced by sets |

@@ -13,6 +13,7 @@ mod json;
 mod mutation;
 mod oracle;
 mod outline;
+mod profile;
 mod replay;
 mod schedule;
 mod source;
@@ -32,6 +33,7 @@ pub use json::parse_json;
 pub use mutation::{Mutation, MutationKind, MutationList};
 pub use oracle::*;
 pub use outline::*;
+pub use profile::{Profile, create_profile};
 pub use replay::path::create_trace;
 pub use replay::{
     RegionAnswer, RegionQuery, ReplayOptions, ReplayReport, ReplayStatus, SearchStep, Target,

@@ -10,6 +10,7 @@ mod conformance;
 mod execution;
 mod job;
 mod mutation;
+mod profile;
 mod records;
 mod replay;
 mod resources;
@@ -23,10 +24,10 @@ pub use fleetcheck_frontend::{
     Binding, Candidate, Change, Comparison, ComparisonLimit, Difference, Divergence,
     DivergenceKind, Doubt, DoubtName, ElementChanges, Environment, ExecutedStep, Explanation,
     GenerationOptions, Itf, JavaOperator, MutantRole, Mutation, MutationKind, MutationList,
-    Notation, Outline, PlannedStep, PropertyKind, ReplayReport, ReplayStatus, RuleGroup, Schedule,
-    Selector, SourceError, SourceFile, StepStatus, Streams, TestOutcome, TestStep, TimedLine,
-    TraceStep, ValidationError, ValidationOptions, ValidationReport, ValidationStatus, Value,
-    Violation, list_states, shrink_test,
+    Notation, Outline, PlannedStep, Profile, PropertyKind, ReplayReport, ReplayStatus, RuleGroup,
+    Schedule, Selector, SourceError, SourceFile, StepStatus, Streams, TestOutcome, TestStep,
+    TimedLine, TraceStep, ValidationError, ValidationOptions, ValidationReport, ValidationStatus,
+    Value, Violation, list_states, shrink_test,
 };
 pub use fleetcheck_model::CancellationToken;
 pub use fleetcheck_simulation::{DEFAULT_MAX_DEPTH, WalkOptions, WalkStrategy};

@@ -41,13 +41,10 @@ pub fn run_check(arguments: &CheckArguments) -> Result<ExitStatus> {
         target,
         output,
     } = arguments;
-    execute_spec(
-        &run.create_spec()?,
-        &run.resources,
-        *deadline,
-        target,
-        output,
-    )
+    let spec = &run.create_spec()?;
+    super::profile::diagnose_growth(spec, || {
+        execute_spec(spec, &run.resources, *deadline, target, output)
+    })
 }
 
 /// Executes a run, and prints and writes its result.

@@ -14,6 +14,7 @@ mod mutate;
 mod node;
 mod parse;
 mod pause;
+mod profile;
 mod replay;
 mod report;
 mod runs;
@@ -78,6 +79,8 @@ pub enum Command {
     Parse(parse::ParseArguments),
     /// Evaluate a TLA+ expression, also at a step of a schedule
     Eval(eval::EvalArguments),
+    /// Show the variables and rules that make the state space grow
+    Profile(profile::ProfileArguments),
     /// Check a TLA+ specification with the options, messages and exit codes of TLC
     Tlc(ToolArguments),
     /// Stand in for `java`, for the scripts and editors that run the TLA+ tools
@@ -133,6 +136,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Diff(arguments) => diff::run_diff(&arguments),
         Command::Parse(arguments) => parse::run_parse(&arguments),
         Command::Eval(arguments) => eval::run_eval(&arguments),
+        Command::Profile(arguments) => profile::run_profile(&arguments),
         Command::Translate(arguments) => translate::run_translate(&arguments),
         Command::Export(arguments) => export::run_export(&arguments),
         Command::Init(arguments) => init::run_init(&arguments),

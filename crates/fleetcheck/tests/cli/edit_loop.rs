@@ -1,4 +1,4 @@
-//! `parse`, `eval`, and `--witness` with an expression.
+//! `parse`, `eval`, `profile`, and `--witness` with an expression.
 
 use serde_json::json;
 
@@ -83,4 +83,30 @@ fn eval_uses_constants_and_the_states_of_a_witness() {
         &run("eval Main.tla --schedule s.json --step 4", "count", 2),
         "at most 3",
     );
+}
+
+#[test]
+fn a_profile_counts_values_and_names_only_an_unbounded_counter() {
+    let module = r#"EXTENDS Naturals CONSTANT Limit VARIABLES lease, faults
+Init == lease = [held |-> FALSE, epoch |-> 0] /\ faults = 0
+Acquire == ~lease.held /\ lease.epoch < Limit /\ lease' = [held |-> TRUE, epoch |-> lease.epoch + 1] /\ UNCHANGED faults
+Release == lease.held /\ lease' = [lease EXCEPT !.held = FALSE] /\ UNCHANGED faults
+Fail == faults < 2 /\ faults' = faults + 1 /\ UNCHANGED lease
+Next == Acquire \/ Release \/ Fail"#;
+    let sandbox = create_sandbox(module, "INIT Init NEXT Next CONSTANT Limit = 3");
+    let profile = sandbox
+        .run_command("profile Main.tla --json", 0)
+        .parse_json();
+    assert_eq!(profile["variables"], json!([["lease", 7], ["faults", 3]]));
+    assert_eq!(profile["rules"][0], json!(["Fail", 14]));
+    assert_eq!(
+        [&profile["is_complete"], &profile["growths"]],
+        [&json!(true), &json!([])]
+    );
+    let output = sandbox.run_command("profile Main.tla --const Limit=2000000000 --states 100", 0);
+    assert_contains(
+        &output.stdout,
+        "lease.epoch may be unbounded: 1000 repetitions of Acquire (line 4), then Release (line 5)",
+    );
+    assert_eq!(output.stdout.matches("unbounded").count(), 1);
 }

@@ -621,18 +621,9 @@ fn workers_join_during_a_recovery() {
 fn a_member_with_an_unreliable_disk_is_evicted_unless_it_is_the_last() {
     let mut harness = Harness::new(2, 2, 1);
     for node in [1, 0] {
-        let message = WorkerMessage::RunEnded {
-            run_epoch: RunEpoch {
-                run: 1,
-                checksum: 0,
-                epoch: harness.epochs[&1].0,
-            },
-            outcome: Outcome::UnreliableDisk("the disk is unreliable".into()),
-        };
         harness.assert_members(1, &[0, 1][..=node as usize]);
-        assert!(harness.ended_runs.is_empty());
-        harness.send_message(node, message);
-        harness.advance_seconds(1);
+        let reason = "the disk is unreliable".into();
+        harness.end_epoch(1, node, Outcome::UnreliableDisk(reason));
     }
     let events = harness.scheduler.get_status(harness.now, None).events;
     let count_events = |text: &str| {
@@ -643,6 +634,19 @@ fn a_member_with_an_unreliable_disk_is_evicted_unless_it_is_the_last() {
     };
     assert_eq!(count_events("its files keep getting damaged"), 1);
     assert_eq!(count_events("the disk is unreliable"), 1);
+}
+
+#[test]
+fn the_only_member_of_a_run_is_drained_to_the_worker_of_another() {
+    let mut harness = Harness::new(2, 2, 2);
+    let node = *harness.epochs[&1].1.first().unwrap();
+    harness.assert_members(1, &[node]);
+    harness.send_message(node, WorkerMessage::Leaving);
+    harness.advance_seconds(10);
+    harness.assert_members(1, &[1 - node]);
+    let events = harness.scheduler.get_status(harness.now, None).events;
+    let lines = Vec::from_iter(events.iter().map(ToString::to_string));
+    assert!(!lines.iter().any(|it| it.contains("evicted")), "{lines:?}");
 }
 
 #[test]

@@ -126,12 +126,14 @@ pub fn release_leaving_workers(runs: &mut Runs, context: &mut SchedulerContext) 
         (leaving.iter()).for_each(|&worker| run.claim.remove_worker(worker));
     }
     for worker in leaving {
+        // A run whose whole share leaves gets another one in the next allocation.
+        let has_candidates = !context.registry.list_candidates(context.now).is_empty();
         let is_draining = |run: &ActiveRun| {
             let epochs = &run.epochs;
             matches!(epochs.phase, Phase::Running | Phase::Failed { .. })
                 && epochs.outcome.is_none()
                 && epochs.survivors.contains(&worker)
-                && !run.claim.workers.is_empty()
+                && (!run.claim.workers.is_empty() || has_candidates)
         };
         if !runs.values().any(is_draining) {
             close_session(runs, context, worker, EvictionCause::Shutdown);

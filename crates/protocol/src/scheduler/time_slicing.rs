@@ -1,7 +1,7 @@
 //! Lets the large runs that have no share take turns, one on each worker. Those that have computed
 //! least come first, so no run waits for a much longer one to end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::context::SchedulerContext;
@@ -56,14 +56,17 @@ pub fn rotate_time_sliced_runs(
     {
         hosts.retain(|host| !run.claim.workers.contains(host));
     }
+    // A host that leaves is drained to the next one.
+    let registry = &context.registry;
+    let leaving = BTreeSet::from_iter(registry.list_workers(|entry| entry.is_leaving));
     let get_host = |run: &ActiveRun| {
-        let survivors = &run.epochs.survivors;
+        let survivors = &run.epochs.survivors - &leaving;
         let host = survivors.first().or(run.claim.workers.first()).copied();
         host.filter(|_| survivors.len() <= 1)
     };
     for id in &ids {
         let run = runs.get_mut(id).expect("the ids name runs");
-        run.claim.needs_share |= run.epochs.survivors.len() > 1;
+        run.claim.needs_share |= run.epochs.survivors.difference(&leaving).count() > 1;
     }
     let is_eligible = |id: &RunId| !runs[id].claim.needs_share;
     let selected = Vec::from_iter(ids.iter().copied().filter(is_eligible).take(hosts.len()));
@@ -74,7 +77,9 @@ pub fn rotate_time_sliced_runs(
         match host_index.filter(|_| selected.contains(&id)) {
             Some(index) => place_run(run, hosts.remove(index)),
             None => {
-                if run.is_computing() {
+                let is_draining =
+                    selected.contains(&id) && !run.epochs.survivors.is_disjoint(&leaving);
+                if run.is_computing() && !is_draining {
                     run.suspend_run(true, context);
                 }
                 unplaced.extend(selected.contains(&id).then_some(id));

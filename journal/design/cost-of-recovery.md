@@ -66,3 +66,10 @@ member of a piece still took 1.24 to 1.28 times the mean). Each move also made *
 
 With 128 workers as processes, the only cost of an epoch that grew with the members and was large were the agreed parts: 620 KB for Neon, and up to 2.6 MB. Each member sent them to its 22 neighbors in every inventory, and decoded and encoded each copy that it got.
 The inventory now has their digest, and one further round sends them to the members that lack them, each from another sender. The receiver checks the digest.
+
+## The audit
+
+Every epoch repeated the whole audit, which on sets also counts the orbits and the firings. A member now keeps the result of each finished task, and each further attempt cuts the rest into four times as many tasks. So the first attempt still shares work among the shards of a task,
+and the audit ends under any rate of faults that lets one shard be audited.
+
+**Soundness.** A result is reused only while the member owns the same shard objects at the same positions, and all are dropped after a failed read. The parts are disjoint, since only shards without one are audited. The ledger still compares their sum with the levels.

@@ -2,6 +2,7 @@
 //! state space.
 
 mod audit;
+mod audited_parts;
 mod batch_sizer;
 mod chunk_stream;
 pub mod executor;

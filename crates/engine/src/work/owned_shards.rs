@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use foldhash::HashMap;
+use parking_lot::Mutex;
 
+use super::audited_parts::AuditedParts;
 use crate::Hook;
 use crate::search::move_planner::ShardSize;
 use crate::search::position::Position;
@@ -30,6 +32,7 @@ pub struct OwnedShards<S: StateSpace> {
     pub owned: Vec<Arc<OwnedShard<S>>>,
     /// The shards that `map` no longer has, until they are transferred.
     pub retired: Vec<Arc<OwnedShard<S>>>,
+    pub audits: Mutex<AuditedParts<S>>,
 }
 
 impl<S: StateSpace> OwnedShards<S> {
@@ -43,6 +46,7 @@ impl<S: StateSpace> OwnedShards<S> {
             has_liveness_graph: false.into(),
             owned: Vec::new(),
             retired: Vec::new(),
+            audits: Mutex::default(),
         }
     }
 
@@ -104,6 +108,7 @@ impl<S: StateSpace> OwnedShards<S> {
 
     /// Lowers each shard and each copy to the intact part of its chain.
     pub fn recover_shards(&mut self) {
+        self.audits.get_mut().parts.clear();
         self.storage.chains.remove_damaged_copies();
         for shard in &self.owned {
             shard.states.lock().recover_from_chain();

@@ -306,6 +306,24 @@ fn a_wiped_directory_in_any_phase_is_recomputed() {
     }
 }
 
+/// Only an audit reads the files of the cold shards here.
+#[test]
+fn a_new_epoch_does_not_audit_a_shard_again() {
+    let mut problem = create_counters("", create_plain_problem().tuning);
+    problem.hooks = create_spilling_problem().hooks;
+    for is_audited in [true, false] {
+        let mut cluster = Cluster::new(&problem, 2);
+        cluster.run_until(|cluster| cluster.get_phase() == "auditing");
+        if is_audited {
+            cluster.compute_round().unwrap();
+        }
+        damage_files(&cluster, "levels", DAMAGES[2]);
+        cluster.begin_epoch();
+        cluster.expect_result(&search_alone(&problem));
+        assert_eq!(cluster.count_rounds("rebuilding") == 0, is_audited);
+    }
+}
+
 #[test]
 fn a_disk_that_keeps_losing_files_ends_the_search() {
     let mut cluster = Cluster::new(&create_spilling_problem(), 2);

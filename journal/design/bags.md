@@ -71,4 +71,4 @@ Of 24 specifications of `tests/differential/keyed.rs`, 21 reach the assumptions,
 
 ## What is missing
 
-A sequence is still one slot, so CCF gains nothing. A full overflow area still restarts the search. On sets, a fold over a bag reads all its cells, and its tree then has a path per value: two random specifications exceeded the limits of trees and of memory so. The overflow search now notices such a read. Unless the bag has few values, the run stays flat, and names the formula.
+A sequence is still one slot, so CCF gains nothing. A full overflow area still restarts the search. On sets, a fold over a bag reads all its cells, and its tree then has a path per value: two random specifications exceeded the limits of trees and of memory so. The overflow search now notices such a read. Unless the bag has at most four keys, the run stays flat, and names the formula.

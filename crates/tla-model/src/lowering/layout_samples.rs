@@ -29,9 +29,6 @@ const MIN_EXPANSION_COUNT: usize = 1500;
 /// With more late values the budget doubles. Otherwise it grows by a quarter.
 const MAX_NEARLY_SATURATED_COUNT: usize = 16;
 
-/// A formula may read a whole bag that has at most this many sampled values.
-const MAX_WHOLE_BAG_VALUE_COUNT: usize = 64;
-
 /// Begins each line of a layout hint. Lines in another format are skipped, which only repeats an overflow.
 const HINT_LINE_PREFIX: &str = "2:";
 
@@ -203,17 +200,6 @@ impl LayoutSamples {
                 system.fair_rule_locations[fair_rule?]
             ))
         })
-    }
-
-    /// Returns the formula of `findings` whose tree would need a path for each of the many values of a bag.
-    pub fn find_bag_obstacle(&self, findings: &Findings) -> Option<String> {
-        let mut reads = findings.whole_bag_reads.iter();
-        let (variable, label) = reads
-            .find(|it| self.samples[it.0].list_values().count() > MAX_WHOLE_BAG_VALUE_COUNT)?;
-        let name = &self.request.names[*variable];
-        Some(format!(
-            "{label} needs all entries of `{name}` at once, as a fold or a comparison does"
-        ))
     }
 
     /// Returns the name of the variable with the most late values.

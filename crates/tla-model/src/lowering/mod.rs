@@ -211,7 +211,7 @@ pub fn lower_specification(
             seeds.extend(samples.add_findings(&system, &findings)?);
             // A step to a key without a cell may read all cells too.
             if findings.overflowing_states.is_empty() {
-                sampled_obstacle = samples.find_bag_obstacle(&findings);
+                sampled_obstacle = findings.bag_obstacle;
                 sampled_obstacle.is_none().then_some(())?;
             }
         }

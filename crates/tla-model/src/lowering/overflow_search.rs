@@ -16,6 +16,8 @@ const TIME_FACTOR: usize = 2;
 const QUIET_FACTOR: usize = 8;
 /// Bound on the encoded size of `Findings::novel_states`.
 const MAX_NOVEL_WORDS: usize = 1 << 15;
+/// A formula may read all of a bag with at most this many cells.
+const MAX_WHOLE_BAG_CELL_COUNT: usize = 4;
 
 pub struct Findings {
     /// Some successor of each does not fit the layout.
@@ -25,8 +27,8 @@ pub struct Findings {
     pub expansion_count: usize,
     /// The evaluator has reached its step limit.
     pub is_cut_off: bool,
-    /// Each variable that has a bag with cells, with the label of a formula that needs all of those.
-    pub whole_bag_reads: Vec<(usize, String)>,
+    /// Names a formula whose tree would need a path for each of the many values of a bag.
+    pub bag_obstacle: Option<String>,
 }
 
 /// Expands about `budget` states at most. Returns `None` if a step reaches a limit, or a rule that
@@ -82,6 +84,10 @@ pub fn find_overflows(
             }
         }
     }
+    // The search has evaluated the invariants only in excluded successors.
+    for state in novel.chunks(word_count).filter(|_| layout.has_bags) {
+        _ = expander.check_state(state, &mut []);
+    }
     let [overflowing_states, novel_states] = [overflowing, novel].map(|states| {
         let machine = expander.get_machine();
         let export_state = |state| {
@@ -101,21 +107,16 @@ pub fn find_overflows(
         "ran an overflow search"
     );
     let runner = &expander.get_machine().runner;
-    let describe_read = |(&shape, &task): (&usize, &usize)| {
-        let slot = layout.shapes[shape].slots.start;
-        let variable =
-            (layout.roots.iter()).position(|&it| layout.shapes[it].slots.contains(&slot));
-        Some((
-            variable?,
-            runner.tasks.profile.get_task_label(task).to_owned(),
-        ))
-    };
+    let mut reads = runner.whole_bag_readers.iter();
+    let read = reads.find(|it| layout.shapes[*it.0].slots.len() > MAX_WHOLE_BAG_CELL_COUNT);
+    let bag_obstacle = read.map(|(&shape, &task)| {
+        let label = runner.tasks.profile.get_task_label(task);
+        let cell_name = &layout.slot_names[layout.shapes[shape].slots.start];
+        let name = cell_name.split('[').next().unwrap_or_default();
+        format!("{label} needs all entries of `{name}` at once, as a fold or a comparison does")
+    });
     Some(Findings {
-        whole_bag_reads: runner
-            .whole_bag_readers
-            .iter()
-            .filter_map(describe_read)
-            .collect(),
+        bag_obstacle,
         overflowing_states,
         novel_states,
         expansion_count: time,

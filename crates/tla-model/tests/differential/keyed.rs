@@ -183,7 +183,8 @@ fn compare_seed(seed: u64) -> bool {
     };
     loop {
         let lowered = lower_specification(&specification, &options, &|_| Instance::default());
-        let lowered = lowered.unwrap();
+        let lowered =
+            lowered.unwrap_or_else(|error| panic!("seed {seed}: {error}\n{module}\n{config}"));
         let model = lowered.get_model();
         if let Err(state) = reference.compare_model(&lowered, model.clone(), STATE_COUNT) {
             options.layout_hint = lowered.widen_layout(&state);

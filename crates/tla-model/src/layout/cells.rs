@@ -14,7 +14,8 @@ use crate::value::functions::merge_functions;
 use crate::value::sets::{check_absent, create_singleton, finish_checked_set};
 use crate::value::{Kind, Store, Value};
 
-const MAX_CELL_COUNT: usize = 1024;
+/// For a bag, which has a cell per message, and for other values.
+const MAX_CELL_COUNTS: [usize; 2] = [1024, 256];
 /// Records of one type share cells only if they would otherwise need more than this many.
 const MAX_UNSHARED_CELL_COUNT: usize = 12;
 /// Bounds on the predicted cells and records of one type, unless the samples come close to them.
@@ -65,8 +66,13 @@ pub fn create_checked_set(
 
 impl CellMap {
     /// Returns `None` if `cell_keys` has too many cells or incomparable keys.
-    pub fn new(store: &mut Store, empty: Value, mut cell_keys: Vec<Vec<Value>>) -> Option<Self> {
-        (1..=MAX_CELL_COUNT)
+    pub fn new(
+        store: &mut Store,
+        empty: Value,
+        is_bag: bool,
+        mut cell_keys: Vec<Vec<Value>>,
+    ) -> Option<Self> {
+        (1..=MAX_CELL_COUNTS[usize::from(!is_bag)])
             .contains(&cell_keys.len())
             .then_some(())?;
         let keys = create_checked_set(store, cell_keys.iter().flatten().copied())?;
@@ -81,7 +87,7 @@ impl CellMap {
             empty,
             keys,
             is_ordered: cell_indexes.is_sorted(),
-            is_bag: false,
+            is_bag,
             is_positive: false,
             cell_indexes,
             cell_keys,

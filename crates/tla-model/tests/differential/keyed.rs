@@ -151,7 +151,7 @@ Init == job = [p \in Process |-> Idle] /\ seen = [p \in Process |-> 0] /\ versio
 Next == \E p, q \in Process, d \in Document :
 {next}
 Bound == {}
-Invariant == IsABag(network) /\ \A p, q \in Process, d \in Document : {} \/ {}
+Invariant == IsABag(network) /\ \A p, q \in Process, d \in Document : {} \/ {} \/ Cardinality(rows) < 4
 ====",
         JOBS[random.usize(..JOBS.len())],
         BOUNDS[random.usize(..BOUNDS.len())],

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fleetcheck_model::KeyReference;
 use itertools::Itertools;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::sample::Sample;
 use crate::SymbolicModel;
@@ -63,9 +63,9 @@ impl Affinities {
     pub fn new(model: &SymbolicModel, sample: &Sample) -> Self {
         let empty = vec![vec![0.0; model.fields.len()]; model.fields.len()];
         let [mut footprint, mut guard, mut source] = [empty.clone(), empty.clone(), empty];
-        for (rule, &firing_count) in model.rules.iter().zip(&sample.firing_counts) {
+        let rules = model.rules.iter().zip(list_guard_fields(model));
+        for ((rule, guards), &firing_count) in rules.zip(&sample.firing_counts) {
             let weight = if firing_count > 0 { 1.0 } else { 0.25 };
-            let guards = list_fields(model, [rule.is_enabled]);
             let mut touched = list_fields(model, rule.writes.iter().map(|write| write.1));
             touched.extend(rule.writes.iter().map(|write| write.0 as usize));
             touched.extend(&guards);
@@ -206,6 +206,24 @@ fn add_pairs(matrix: &mut Matrix, rows: &[usize], columns: &[usize], weight: f32
         (columns.iter().filter(|&&column| column != row))
             .for_each(|&column| matrix[row][column] += weight);
     }
+}
+
+/// Lists for each rule the fields that decide whether it is enabled. The guard of a learned rule also reads the inputs
+/// of its writes, to tell whether those are known.
+pub fn list_guard_fields(model: &SymbolicModel) -> Vec<Vec<usize>> {
+    let conditions = model
+        .list_step_conditions(false)
+        .into_iter()
+        .into_group_map();
+    let deciding_fields = FxHashMap::from_iter(
+        (conditions.into_iter()).map(|(rule, terms)| (rule, list_fields(model, terms))),
+    );
+    Vec::from_iter(model.rules.iter().enumerate().map(|(index, rule)| {
+        let mut fields = list_fields(model, [rule.is_enabled]);
+        let deciding = deciding_fields.get(&model.get_described_rule(index));
+        fields.retain(|field| deciding.is_some_and(|it| it.contains(field)));
+        fields
+    }))
 }
 
 /// Lists the fields that `roots` read.

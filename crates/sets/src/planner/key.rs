@@ -7,7 +7,7 @@ use itertools::Itertools;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use super::affinity::list_fields;
+use super::affinity::list_guard_fields;
 use crate::SetId;
 use crate::operations::Tables;
 
@@ -178,9 +178,7 @@ fn list_candidates(tables: &Tables) -> Vec<Candidate> {
                 .is_frozen(&model.fields[field as usize])
     }));
     fields.sort_by_key(|&field| count_codes(field));
-    let guard_counts = (model.rules.iter())
-        .flat_map(|rule| list_fields(model, [rule.is_enabled]))
-        .counts();
+    let guard_counts = list_guard_fields(model).into_iter().flatten().counts();
     let mut end = 0;
     let candidates = fields.into_iter().map_while(|field| {
         end += count_codes(field);

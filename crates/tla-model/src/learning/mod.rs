@@ -22,7 +22,7 @@ use novelty::Frontier;
 
 /// An exploration ends once this many states in a row teach nothing, or after this much work, in evaluated nodes and
 /// tree traversals.
-const QUIET_STATE_COUNT: usize = 1 << 9;
+const QUIET_STATE_COUNT: usize = 1 << 8;
 const MAX_EXPLORATION_WORK: u64 = 1 << 21;
 /// The trees of the first version may take the least of these sizes. The limit then grows with the learner's age.
 const FOREST_BYTE_LIMITS: (usize, usize) = (32 << 20, 256 << 20);

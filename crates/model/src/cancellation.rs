@@ -82,6 +82,14 @@ impl CancellationToken {
         child
     }
 
+    /// Makes the present children independent. Returns false, and changes nothing, if this token is already cancelled for good.
+    pub fn release_children(&self) -> bool {
+        self.update_causes(|causes| {
+            causes.children.retain(|_| causes.is_permanent);
+            !causes.is_permanent
+        })
+    }
+
     pub fn downgrade(&self) -> WeakCancellationToken {
         WeakCancellationToken(Arc::downgrade(&self.0))
     }

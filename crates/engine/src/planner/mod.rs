@@ -45,6 +45,8 @@ const LEARNING_TIME_FACTOR: u32 = 2;
 type PlanTask = BackgroundTask<Option<Proposal>>;
 
 enum Screening {
+    /// The move to sets is tentative, so it passes as soon as the model for sets is prepared.
+    Preparing,
     /// With the time for which the search has waited for it.
     Running(PlanTask, Duration),
     Finished(PlanReport),
@@ -83,6 +85,14 @@ impl MemberPlanner {
             || matches!(search.step, RoundStep::Inventory)
         {
             self.cancel_screening();
+        } else if search.planning.task.is_tentative()
+            && (search
+                .planning
+                .compute_trial_budget(&search.ledger, &self.compiled.problem))
+            .is_some()
+        {
+            self.prepare_sets(search)?;
+            self.screening = Some(Screening::Preparing);
         } else if self.screening.is_none() && self.prepare_sets(search)? {
             let timeout = match self.thread_count {
                 _ if self.budget.get_free_bytes() < MIN_BACKGROUND_FREE_BYTES => Duration::MAX,
@@ -146,6 +156,13 @@ impl MemberPlanner {
     pub fn take_screening_report(&mut self) -> Result<Option<PlanReport>, EngineError> {
         Ok(match self.screening.take() {
             None => None,
+            Some(Screening::Preparing) => self.compiled.preparation.get_outcome().map(|outcome| {
+                let proposal = outcome.ok().map(|_| Proposal {
+                    trial_rate: u128::MAX,
+                    ..Proposal::default()
+                });
+                PlanReport::new(proposal, Duration::ZERO)
+            }),
             Some(Screening::Finished(report)) => Some(report),
             Some(Screening::Running(task, elapsed)) => {
                 let result = task.wait_for_result(Duration::ZERO, &self.compiled.stop)?;
@@ -171,7 +188,7 @@ impl MemberPlanner {
             _ if search.balancer.is_slow(member as usize) => return Ok(PlanReport::default()),
             _ => Duration::from_secs_f64(ROUND_TIMEOUT_FACTOR * (seconds + FIXED_ROUND_SECONDS)),
         };
-        let screened = search.planning.get_screened_proposal();
+        let screened = (search.planning.get_screened_proposal()).filter(|it| !it.plan.is_empty());
         let purpose = match screened.map(decode_proposal).transpose()? {
             Some(proposal) => Purpose::ImproveScreenedPlan(proposal),
             None if search.planning.task.needs_new_key => Purpose::FirstPlan,
@@ -179,9 +196,15 @@ impl MemberPlanner {
                 .map_or(Purpose::FirstPlan, Purpose::ReplacePlan),
         };
         let start = Instant::now();
+        let running_sets = self.compiled.running_sets.lock().upgrade();
+        let set_state_count =
+            running_sets.and_then(|sets| sets.create_context().count_recent_states().ok());
         let task = self.spawn_task(search, member, purpose)?;
         let result = task.wait_for_result(timeout, &self.compiled.stop)?;
-        Ok(PlanReport::new(result.flatten(), start.elapsed()))
+        Ok(PlanReport {
+            set_state_count: set_state_count.unwrap_or(0),
+            ..PlanReport::new(result.flatten(), start.elapsed())
+        })
     }
 
     /// Stores the plan of `search`, whose exploration has ended, and what this member has learned, for later runs.
@@ -289,6 +312,7 @@ impl MemberPlanner {
             sample: None,
             min_probe_rate: planning.task.min_probe_rate,
             min_trial_rate: planning.task.min_trial_rate,
+            is_tentative: planning.task.is_tentative(),
             // Trials are not charged, so they must fit beside the shards.
             memory_limit: memory_shares::PLANNER_TRIALS
                 .compute_bytes(free_bytes.saturating_sub(FIXED_BYTES))

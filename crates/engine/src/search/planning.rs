@@ -43,6 +43,7 @@ pub struct Proposal {
     pub probe_rate: u128,
     pub trial_rate: u128,
     pub total_state_count: Option<u128>,
+    /// Empty after a screening that only had to wait for the model for sets.
     pub plan: Vec<u8>,
     pub remembered_micros: u64,
 }
@@ -66,6 +67,8 @@ pub struct PlanReport {
     pub elapsed: Duration,
     /// The model for sets is not prepared yet, so the round has not taken place.
     pub is_postponed: bool,
+    /// The most states that a member has in its recent closures. No level holds those of an unfinished round.
+    pub set_state_count: u128,
 }
 
 impl PlanReport {
@@ -73,7 +76,7 @@ impl PlanReport {
         Self {
             proposal,
             elapsed,
-            is_postponed: false,
+            ..Self::default()
         }
     }
 }
@@ -83,6 +86,7 @@ impl Merge for PlanReport {
         self.proposal = self.proposal.take().max(other.proposal);
         self.elapsed = self.elapsed.max(other.elapsed);
         self.is_postponed |= other.is_postponed;
+        self.set_state_count = self.set_state_count.max(other.set_state_count);
     }
 }
 
@@ -160,18 +164,10 @@ impl PlanningSchedule {
                 ..StrategyHistory::default()
             };
         }
-        // The layered space stores all states of an orbit.
         let is_on_sets = ledger.strategy.plan.is_some();
-        let divisor = match is_on_sets {
-            true => compute_rate_divisor(
-                ledger.weight_divisor.max(1),
-                problem.model.get_program().is_none(),
-            ),
-            false => 1.0,
-        };
         let current = Position {
             seconds: ledger.elapsed_micros as f64 / 1e6,
-            state_count: ledger.total.count as f64 / divisor,
+            state_count: ledger.total.count as f64 / get_rate_divisor(ledger, problem),
             level_count: ledger.get_level_count(),
         };
         let history = &mut self.strategy;
@@ -370,6 +366,8 @@ impl PlanningSchedule {
             self.postponed_seconds = self.strategy.current.seconds;
             return None;
         }
+        let set_state_count = report.set_state_count as f64 / get_rate_divisor(ledger, problem);
+        self.max_set_state_count = self.max_set_state_count.max(set_state_count);
         self.planning_seconds += report.elapsed.as_secs_f64();
         self.strategy.planned_seconds = Some(self.strategy.current.seconds);
         let proposal = report.proposal.filter(|proposal| {
@@ -488,6 +486,14 @@ impl PlanningSchedule {
         *ledger = ledger.create_successor(None, SearchOrder::Levels);
         Ok(())
     }
+}
+
+/// The layered space stores all states of an orbit.
+fn get_rate_divisor(ledger: &Ledger, problem: &Problem) -> f64 {
+    let is_learned = problem.model.get_program().is_none();
+    (ledger.strategy.plan.as_ref()).map_or(1.0, |_| {
+        compute_rate_divisor(ledger.weight_divisor.max(1), is_learned)
+    })
 }
 
 fn prefers_sets(problem: &Problem) -> bool {

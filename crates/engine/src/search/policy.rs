@@ -52,12 +52,12 @@ const MAX_TRIAL_DEPTH: u32 = 400;
 /// A probe must be this much faster than the flat search, and a running plan this much slower.
 const PROBE_MARGIN: f64 = 2.0;
 const LAG_MARGIN: f64 = 1.5;
-/// New versions slow the probe of a learned model. So it needs only this share of the rate of a slow flat thread,
-/// if the search is expected to take this many times as long as a futile move to sets.
-const LEARNED_PROBE_MARGIN: f64 = 0.6;
+/// The probes of one learned model differ a thousandfold. So it moves to sets *tentatively* if its submodels reach this share
+/// of the flat rate, a flat thread is slower than this, and the search is expected to take this many times as long as a futile move.
+const TENTATIVE_TRIAL_MARGIN: f64 = 0.1;
 const SLOW_THREAD_RATE: f64 = 1.5e6;
 const LONG_REMAINDER_FACTOR: f64 = 4.0;
-/// They also slow its first levels on sets, for about this multiple of the time of its planning.
+/// New versions slow its first levels on sets, for about this multiple of the time of its planning.
 const LEARNING_FACTOR: f64 = 3.0;
 const MAX_LEARNING_SECONDS: f64 = 2.5;
 /// Until this multiple of that age, they are given up only if they lag by the wider margin.
@@ -209,6 +209,13 @@ pub struct PlanningTask {
     pub needs_new_key: bool,
 }
 
+impl PlanningTask {
+    /// Whether nearly any plan will do, because the search on sets itself measures it.
+    pub fn is_tentative(&self) -> bool {
+        self.min_trial_rate < self.min_probe_rate
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Decision {
     Continue,
@@ -323,14 +330,14 @@ impl Observation {
         let is_long = self.learned_growth * self.current.seconds
             > LONG_REMAINDER_FACTOR * (self.current.seconds + YOUNG_SECONDS);
         let is_slow = self.estimate_flat_thread_rate() < SLOW_THREAD_RATE;
-        let margin = if is_long && is_slow {
-            LEARNED_PROBE_MARGIN
-        } else {
-            PROBE_MARGIN
-        };
-        let probe_rate = margin * self.estimate_flat_rate() / self.estimate_speedup(has_key);
-        let trusts_trials =
-            self.flat.seconds < YOUNG_SECONDS && self.lag_count + self.shortage_count == 0;
+        let is_first_move = self.lag_count + self.shortage_count == 0;
+        let is_shallow = self.flat.level_count < MAX_TRIAL_DEPTH;
+        let flat_rate = self.estimate_flat_rate() / self.estimate_speedup(has_key);
+        if is_long && is_slow && is_first_move && is_shallow && !self.is_level_order {
+            return (flat_rate, TENTATIVE_TRIAL_MARGIN * flat_rate);
+        }
+        let probe_rate = PROBE_MARGIN * flat_rate;
+        let trusts_trials = self.flat.seconds < YOUNG_SECONDS && is_first_move;
         // Sets without a key stay on one member, but suitable ones run far faster than their trials.
         let fleet_margin = (self.estimate_speedup(true) / self.estimate_speedup(has_key)).sqrt();
         let trial_rate = match trusts_trials {
@@ -342,7 +349,7 @@ impl Observation {
         // Each plan that was given up has had a good probe too.
         let caution = f64::from(1 + self.lag_count + self.shortage_count).powi(2);
         // Neither space of a deep search is likely to gain from more threads.
-        if self.flat.level_count >= MAX_TRIAL_DEPTH {
+        if !is_shallow {
             let margin = self.get_order_cost() * caution * PROBE_MARGIN * DEEP_PROBE_MARGIN;
             let flat_rate = self.flat.state_count / self.flat.seconds;
             return (margin * flat_rate, f64::INFINITY);

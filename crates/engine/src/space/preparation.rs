@@ -18,14 +18,28 @@ pub struct SetPreparation {
     attempt: Mutex<Arc<Shared>>,
 }
 
-#[derive(Default)]
 struct Shared {
     start: OnceLock<()>,
     cancellation: CancellationToken,
     is_cancellation_forbidden: Mutex<bool>,
     throttle: Arc<Throttle>,
+    /// A child of `cancellation` until that is forbidden. A prepared model still reads it.
     stop: CancellationToken,
     outcome: OnceLock<Result<Prepared, String>>,
+}
+
+impl Default for Shared {
+    fn default() -> Self {
+        let cancellation = CancellationToken::default();
+        Self {
+            start: OnceLock::new(),
+            stop: cancellation.create_child(),
+            cancellation,
+            is_cancellation_forbidden: Mutex::default(),
+            throttle: Arc::default(),
+            outcome: OnceLock::new(),
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -58,7 +72,7 @@ impl SetPreparation {
                 shared.finish(catch_panic(prepare).unwrap_or_else(|error| Err(error.to_string())));
             });
             let shared = Arc::clone(&attempt);
-            attempt.spawn_thread(move || shared.forward_cancellation());
+            attempt.spawn_thread(move || shared.resume_after_cancellation());
         });
     }
 
@@ -112,13 +126,11 @@ impl Shared {
         }
     }
 
-    /// Sets `stop` after `cancellation`, until there is an outcome. A prepared model still reads `stop`.
-    fn forward_cancellation(&self) {
+    /// Resumes a paused attempt once it is cancelled, so that it frees its memory.
+    fn resume_after_cancellation(&self) {
         while self.outcome.get().is_none() {
             std::thread::sleep(CANCELLATION_INTERVAL);
-            let is_forbidden = self.is_cancellation_forbidden.lock();
-            if !*is_forbidden && self.cancellation.is_cancelled() {
-                self.stop.cancel();
+            if self.stop.is_cancelled() {
                 self.throttle.set_budget(Duration::MAX);
             }
         }
@@ -127,7 +139,7 @@ impl Shared {
     /// Returns false if the attempt is already cancelled.
     fn forbid_cancellation(&self) -> bool {
         let is_forbidden = &mut *self.is_cancellation_forbidden.lock();
-        *is_forbidden |= !self.stop.is_cancelled();
+        *is_forbidden |= !self.stop.is_cancelled() && self.cancellation.release_children();
         *is_forbidden
     }
 
@@ -173,8 +185,9 @@ mod tests {
         let preparation = SetPreparation::default();
         let attempt = preparation.get_attempt();
         std::thread::scope(|scope| {
-            scope.spawn(|| attempt.forward_cancellation());
+            scope.spawn(|| attempt.resume_after_cancellation());
             preparation.get_cancellation_token().cancel();
+            assert!(attempt.stop.is_cancelled());
             attempt.throttle.wait_for_budget();
             attempt.finish(Err("stopped".to_owned()));
         });
@@ -182,6 +195,7 @@ mod tests {
         assert!(matches!(preparation.get_outcome(), Some(Err(it)) if it.contains("memory limit")));
         preparation.require_outcome();
         assert!(preparation.get_outcome().is_none());
-        assert!(*preparation.get_attempt().is_cancellation_forbidden.lock());
+        preparation.get_cancellation_token().cancel();
+        assert!(!preparation.get_attempt().stop.is_cancelled());
     }
 }

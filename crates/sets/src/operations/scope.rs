@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 
@@ -94,6 +95,12 @@ impl Memos {
             wide_results: Cache::new(memory_shares::WIDE_SET_RESULTS.compute_bytes(memory_limit)),
             insertion_counts: Default::default(),
         }
+    }
+
+    /// Lists the last closure of each of the recent cores.
+    pub fn list_recent_closures(&self) -> Vec<(Labels, SetId)> {
+        let closures = self.recent_closures.lock().clone();
+        Vec::from_iter(closures.into_iter().rev().unique_by(|it| it.0.clone()))
     }
 
     /// Does nothing while another thread records one.

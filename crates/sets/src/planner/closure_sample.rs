@@ -2,7 +2,6 @@
 
 use std::fmt;
 
-use itertools::Itertools;
 use rustc_hash::FxHashSet;
 
 use super::diagram::Diagram;
@@ -41,8 +40,7 @@ impl ClosureSample {
 
 /// Returns random closures of distinct cores that have at most `max_edge_count` edges together.
 fn select_closures(tables: &Tables, max_edge_count: usize, seed: u64) -> Vec<(Labels, SetId)> {
-    let recent = tables.memos.recent_closures.lock().clone();
-    let mut closures = Vec::from_iter(recent.into_iter().rev().unique_by(|it| it.0.clone()));
+    let mut closures = tables.memos.list_recent_closures();
     fastrand::Rng::with_seed(seed).shuffle(&mut closures);
     let (mut edge_count, mut visited_count) = (0, 0);
     let mut selected = FxHashSet::from_iter([SetId::UNIT]);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use fleetcheck_model::{CancellationToken, DecisionTree, Exit, Selector, SharedTree};
+use fleetcheck_model::{CancellationToken, DecisionTree, Exit, Selector, SharedTree, poll_memory};
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -11,6 +11,9 @@ use crate::fault::{Fault, grow_stack};
 use crate::layout::{Bits, ValueCodec};
 use crate::memo::{Forest, Inputs, TreeNode};
 use crate::planted::PlantedFault;
+
+/// The new trees between two checks of the memory limit.
+const POLL_INTERVAL: usize = 1 << 8;
 
 /// The slots of a closed layout that have bits, as the fields of the description.
 pub struct FieldTable {
@@ -95,6 +98,9 @@ pub struct TreeInterner(FxHashSet<Arc<DecisionTree>>);
 impl TreeInterner {
     fn intern_tree(&mut self, tree: DecisionTree) -> SharedTree {
         SharedTree(self.0.get(&tree).cloned().unwrap_or_else(|| {
+            if self.0.len().is_multiple_of(POLL_INTERVAL) {
+                poll_memory();
+            }
             let tree = Arc::new(tree);
             self.0.insert(tree.clone());
             tree
@@ -120,8 +126,10 @@ pub struct Exporter<'a> {
     pub forest: &'a Forest,
     pub inputs: &'a Inputs,
     pub interner: &'a mut TreeInterner,
-    /// By cell, its last export, and the shared trees below it.
-    pub exported: &'a mut Vec<Option<(SharedTree, SharedTreeMask)>>,
+    /// By cell, its last export.
+    pub exported: &'a mut Vec<Option<SharedTree>>,
+    /// By exported cell, the shared trees below it, if there are any.
+    pub masks: &'a mut FxHashMap<usize, SharedTreeMask>,
     /// The cells of the shared trees that have grown since their last export, and their mask.
     pub grown_cells: FxHashSet<usize>,
     pub grown_mask: SharedTreeMask,
@@ -140,8 +148,9 @@ impl Exporter<'_> {
         let (fields, inputs) = (self.fields, self.inputs);
         let node = self.forest.describe_cell(cell, inputs);
         // All trees may share the cell of a fault, whose export depends on `hides_exits`.
-        if let (Some((tree, mask)), []) = (&self.exported[cell], states)
+        if let (Some(tree), []) = (&self.exported[cell], states)
             && !matches!(node, TreeNode::Fault(_))
+            && let mask = self.masks.get(&cell).copied().unwrap_or(0)
             && mask & self.grown_mask == 0
             && !self.ignores_exports
         {
@@ -228,8 +237,9 @@ impl Exporter<'_> {
             DecisionTree::Fork(branches) if branches.is_empty() => DecisionTree::Empty,
             tree => tree,
         });
-        self.exported[cell] = Some((tree.clone(), self.visited_mask));
+        (self.masks).extend((self.visited_mask != 0).then_some((cell, self.visited_mask)));
         self.visited_mask |= outer_mask;
+        self.exported[cell] = Some(tree.clone());
         tree
     }
 

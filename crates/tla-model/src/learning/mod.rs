@@ -8,8 +8,11 @@ mod speculation;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use fleetcheck_model::{CancellationToken, DecisionTrees, Learner, LearningError, SharedTree};
-use rustc_hash::FxHashSet;
+use fleetcheck_model::{
+    CancellationToken, DecisionTrees, Learner, LearningError, SharedTree, announce_allocation,
+    poll_memory,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::export::{Exporter, FieldTable, SharedTreeMask, TreeInterner, compute_mask};
 use self::reached::ReachedCodes;
@@ -53,7 +56,8 @@ pub struct TreeLearner {
     runner: TaskRunner,
     fields: FieldTable,
     /// See [`Exporter::exported`].
-    exported: Vec<Option<(SharedTree, SharedTreeMask)>>,
+    exported: Vec<Option<SharedTree>>,
+    masks: FxHashMap<usize, SharedTreeMask>,
     /// By task, the concatenated states on which its tree has grown since the last export.
     growth_states: Vec<Vec<u64>>,
     interner: TreeInterner,
@@ -91,6 +95,7 @@ impl TreeLearner {
             fields,
             seeds,
             exported: Vec::new(),
+            masks: FxHashMap::default(),
             growth_states: vec![Vec::new(); runner.task_work.len()],
             interner: TreeInterner::default(),
             frontier: Frontier::new(runner.evaluator.reader.inputs.codec.layout.clone()),
@@ -276,6 +281,7 @@ impl TreeLearner {
     /// Learns `state`, and adds its successors to the frontier, unless it `is_given` by the caller and
     /// teaches nothing. Returns whether it has taught something.
     fn explore_state(&mut self, state: &[u64], is_given: bool) -> Result<bool, LearningError> {
+        poll_memory();
         let previous_count = self.growth_count;
         let successors = self.learn_state(state);
         if self.runner.evaluator.was_stopped {
@@ -407,11 +413,16 @@ impl Learner for TreeLearner {
         let (runner, tasks) = (&self.runner, &self.runner.tasks);
         self.interner.remove_unused_trees();
         let is_first = self.exported.is_empty();
-        self.exported
-            .resize(runner.get_forest().count_cells(), None);
+        let cell_count = runner.get_forest().count_cells();
+        announce_allocation((cell_count - self.exported.len()) * size_of::<Option<SharedTree>>());
+        if stop.is_cancelled() {
+            return DecisionTrees::default();
+        }
+        self.exported.resize(cell_count, None);
         let word_count = runner.evaluator.reader.get_layout().word_count;
         let mut exporter = Exporter {
             exported: &mut self.exported,
+            masks: &mut self.masks,
             grown_mask: (grown_cells.iter())
                 .fold(0, |mask, &it| mask | compute_mask(runner.get_forest(), it)),
             grown_cells,

@@ -39,6 +39,7 @@ pub fn speculate_on_task(runner: &mut TaskRunner, task: usize) -> Result<bool, C
     {
         return Ok(false);
     }
+    fleetcheck_model::poll_memory();
     (runner.evaluator).begin_budget(MAX_EVALUATION_WORK, BudgetPurpose::HypotheticalState);
     // The tree records the outcome.
     let _ = runner.extend_tree(task);

@@ -2,6 +2,7 @@
 
 mod assignments;
 mod bags;
+mod bounds;
 mod channels;
 mod generator;
 mod keyed;

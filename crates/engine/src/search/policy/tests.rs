@@ -125,6 +125,10 @@ fn the_space_follows_observed_progress() {
         max_set_state_count: 1e14,
         ..full
     };
+    let long = Observation {
+        learned_growth: 40.0,
+        ..observe_flat(1.0, 1.0, 2e5)
+    };
     let force_space = |space, observation| Observation {
         forced_space: Some(space),
         ..observation
@@ -143,6 +147,10 @@ fn the_space_follows_observed_progress() {
         ("unless a round found none", screen_plan(Observation { lacks_key: true, ..threaded }, 2e7, None), Continue),
         ("the first screening of a single thread", observe_flat(1.0, 0.02, 1e6), SCREEN),
         ("a learned model skips it", Observation { learned_growth: 5.0, ..observe_flat(1.0, 0.02, 1e6) }, PLAN),
+        ("a long search of a learned model needs no probe", propose_plan(long, 0.0, 1e5), AdoptPlan),
+        ("unless its submodels are hopeless", propose_plan(long, 0.0, 5e3), Continue),
+        ("but only once", propose_plan(Observation { lag_count: 1, ..long }, 0.0, 1e5), Continue),
+        ("a short one needs a probe", propose_plan(Observation { learned_growth: 2.0, ..long }, 0.0, 1e5), Continue),
         ("a later round", planned, PLAN),
         ("no allowance is left", Observation { planning_seconds: 0.8, ..planned }, Continue),
         ("the last round is recent", Observation { planned_seconds: Some(5.0), ..planned }, Continue),
@@ -167,6 +175,7 @@ fn the_space_follows_observed_progress() {
         ("also on a fleet that starts slowly", observe_sets(500.0, 1.0, [4e5, 1e6]), Continue),
         ("sets that accelerate", observe_sets(64.0, 1.0, [1e5, 1e6]), Continue),
         ("a long closure with a slow probe", overran, ReturnToFlat),
+        ("unless its closures hold many states", Observation { max_set_state_count: 1e9, ..overran }, Continue),
         ("a long closure with a fast probe", Observation { probe_rate: 1e9, ..overran }, Continue),
         ("the same on one machine, which tunes its plan", Observation { probe_rate: 1e9, fleet: planned.fleet, ..overran }, PLAN),
         ("fast sets that still grow", Observation { last_level_share: 0.5, ..fast }, PLAN),

@@ -170,6 +170,7 @@ impl Learning {
     ) -> Option<SymbolicModel> {
         let start = Instant::now();
         let trees = session.learner.export_trees(stop);
+        (!stop.is_cancelled()).then_some(())?;
         let learned =
             LearnedTerms::new(&previous.terms, &trees, &mut session.cache, max_work, stop)?;
         let (rule_count, term_count) = (learned.rules.len(), previous.terms.count_terms());

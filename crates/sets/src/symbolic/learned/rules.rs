@@ -147,11 +147,12 @@ impl LearnedTerms {
             ..translator
         };
         let terms = translator.terms;
-        let mut conjuncts = Vec::new();
-        for constraint in &trees.constraints {
-            list_affected_conjuncts(translator, constraint, &mut conjuncts);
-        }
-        conjuncts.retain(|conjunct| !is_preserved_bound(conjunct, alternative));
+        // A tree that reads no written field has the same outcome on the successor as on the state.
+        let is_affected = |tree| !translator.cache.select_writes(tree, writes).is_empty();
+        let holds = |tree: &DecisionTree| *tree == DecisionTree::Empty;
+        let is_known = |tree: &DecisionTree| holds(tree) || matches!(tree, DecisionTree::Exit(_));
+        let mut conjuncts = Vec::from_iter(trees.constraints.iter().flat_map(list_conjuncts));
+        conjuncts.retain(|&it| is_affected(it) && !is_bound_kept(it, alternative, holds));
         let constraints = translator.translate_fork(&conjuncts);
         let is_excluded = match trees.excluded_rules.contains(&rule) {
             true => terms.negate_term(
@@ -159,14 +160,20 @@ impl LearnedTerms {
             ),
             false => constraints.exits[Exit::Refuted as usize],
         };
-        let (mut step_fails, mut is_unknown) =
-            (create_failure(terms, &constraints), constraints.is_unknown);
+        let mut step_fails = create_failure(terms, &constraints);
+        let mut is_unknown =
+            match (conjuncts.iter()).all(|it| is_bound_kept(it, alternative, is_known)) {
+                true => TermId::FALSE,
+                false => constraints.is_unknown,
+            };
         for tree in (trees.invariants.iter()).filter(|_| is_excluded != TermId::FALSE) {
             let invariant = translator.translate_tree(tree);
             let add_case =
                 |term, case| terms.disjoin_terms(term, terms.conjoin_terms(is_excluded, case));
             step_fails = add_case(step_fails, invariant.has_exit(terms));
-            is_unknown = add_case(is_unknown, invariant.is_unknown);
+            if is_affected(tree) {
+                is_unknown = add_case(is_unknown, invariant.is_unknown);
+            }
         }
         let is_reached = terms.conjoin_terms(*guard, terms.negate_term(rule_fails));
         self.unknown[rule].push(terms.conjoin_terms(is_reached, is_unknown));
@@ -183,27 +190,20 @@ fn create_failure(terms: &Terms, outcomes: &Outcomes) -> TermId {
     )
 }
 
-/// Omits the conjuncts that read no field which `translator` writes. Where they are known on the
-/// state, they hold on its successor.
-fn list_affected_conjuncts<'a>(
-    translator: TreeTranslator,
-    tree: &'a SharedTree,
-    conjuncts: &mut Vec<&'a SharedTree>,
-) {
+fn list_conjuncts(tree: &SharedTree) -> Vec<&SharedTree> {
     match &**tree {
-        DecisionTree::Fork(branches) => {
-            (branches.iter()).for_each(|it| list_affected_conjuncts(translator, it, conjuncts));
-        }
-        _ if translator
-            .cache
-            .select_writes(tree, translator.writes)
-            .is_empty() => {}
-        _ => conjuncts.push(tree),
+        DecisionTree::Fork(branches) => branches.iter().flat_map(list_conjuncts).collect(),
+        _ => vec![tree],
     }
 }
 
-/// Whether `conjunct` is an upper bound on an occupancy or a sum that `alternative` cannot raise.
-fn is_preserved_bound(conjunct: &DecisionTree, alternative: &Alternative) -> bool {
+/// Whether `conjunct` branches on an occupancy or a sum, and `alternative` leads from each count for which it may hold to one
+/// whose subtree `is_accepted`.
+fn is_bound_kept(
+    conjunct: &DecisionTree,
+    alternative: &Alternative,
+    is_accepted: impl Fn(&DecisionTree) -> bool,
+) -> bool {
     let DecisionTree::Switch(selector @ (Selector::Occupancy(_) | Selector::Sum(..)), cases) =
         conjunct
     else {
@@ -217,12 +217,12 @@ fn is_preserved_bound(conjunct: &DecisionTree, alternative: &Alternative) -> boo
         }
         _ => write.get_max_growth(),
     });
+    let growth = growths.sum::<i32>();
     let open_cases =
         (cases.iter()).filter(|it| !matches!(*it.1, DecisionTree::Exit(_) | DecisionTree::Unknown));
-    let counts = open_cases.clone().flat_map(|case| &case.0).sorted();
-    growths.sum::<i32>() <= 0
-        && open_cases
-            .clone()
-            .all(|case| matches!(*case.1, DecisionTree::Empty))
-        && counts.zip(0..).all(|(&count, index)| count == index)
+    let max_count = open_cases.flat_map(|case| &case.0).max();
+    max_count.is_none_or(|&max_count| {
+        (0..=max_count + growth.max(0) as u32)
+            .all(|count| (cases.iter()).any(|it| it.0.contains(&count) && is_accepted(&it.1)))
+    })
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use fleetcheck_model::ir::Operator;
-use fleetcheck_model::{CancellationToken, DecisionTree, Exit, Selector, SharedTree};
+use fleetcheck_model::{CancellationToken, DecisionTree, Exit, Selector, SharedTree, poll_memory};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
@@ -15,6 +15,9 @@ use super::code_tables::{create_table, list_runs};
 use super::updates::Write;
 use crate::symbolic::execution::disjoin_all;
 use crate::term::{Shape, TermId, Terms};
+
+/// The work between two checks of the memory limit.
+const POLL_INTERVAL: usize = 1 << 10;
 
 /// A guard and the writes that give at most one successor.
 #[derive(Clone)]
@@ -130,6 +133,9 @@ pub struct TreeTranslator<'a> {
 impl TreeTranslator<'_> {
     /// Returns whether some of the budget is left.
     pub fn charge_work(&self, work: usize) -> bool {
+        if self.budget.get() % POLL_INTERVAL < work {
+            poll_memory();
+        }
         let work = if self.stop.is_cancelled() {
             usize::MAX
         } else {

@@ -63,3 +63,20 @@ So a learned model moves if the geometric mean of the two rates reaches the requ
 
 - Tuning stops the search, also on many threads, where each sifts on its own. Racing on spare threads needs an interruption that a background task can raise.
 - The key is kept. On `Batch_large`, tuned plans need 62 with one key, 74 with none, and 126 with another.
+
+## Guards of learned rules
+
+After [subtrees were shared](shared-subtrees.md), `Notebook_large` took 5.4 processor seconds under a good plan, but first runs 13 and 18, and runs without any tuning only 7 to 12. The slow plans had keys such as `writeCount` and `nextSeq`.
+The choice of a key prefers fields that guards read, and the guard of a learned rule reads every input of its writes, to tell whether those are known. With such a counter on top, each commit is a write that depends on lower layers,
+and sifting then pulled the documents above the messages, which shrank the diagram and multiplied the work on terms.
+
+Keys and affinities now use only the fields that the [counting translation](shared-subtrees.md#counting) reads. Four first runs each, in processor seconds of a development build on a loaded machine:
+
+| Variant | With tuning | Without |
+|---|---|---|
+| All fields of the guard | 13.5, 17.6 (two runs) | 6.7, 9.1, 10.9, 11.7 |
+| Only the deciding fields | 7.7, 8.0, 8.0, 8.2 | 7.5, 8.0, 11.1, 11.1 |
+| And the static cost weighs 2.5 times as much in sifting | 8.2, 8.3, 13.6, 15.3 | |
+| And a cost for reading a field above one that the trees branch on first | | 11.4, 12.6, 13.2, 15.0 |
+
+Wrong guess: the last row. Following the order of the trees put the messages above the processes that send them.

@@ -18,7 +18,7 @@ Charging each substitution and each image to its rule then showed one cause. The
 |---|---|
 | Terms that are arbitrary on unknown paths, for images | Saturation 2.3 s against 2.1 to 2.5 with complete trees. The writes differ too, not only the guards. Kept only [for counting](#counting). |
 | A bound on a cardinality as one filter of the images, instead of a conjunct of each rule | 1.66 s against 1.51. Wrong guess: the sums looked like the bulk of the substitutions. |
-| No test of an invariant on a pruned successor, if the step writes nothing that it reads | The test for unknown states took 0.37 s against 0.44. Too little for another special case. |
+| Remembering the last exact set of each core across versions, and not testing its subsets | The test for unknown states took 0.9 s with and without. |
 | One test for unknown states per version instead of two | No change: the second fills the memos for the next closure. |
 | Speculation on message payloads | 70 versions against 73. |
 | Pin the environment of the expression, and poison the rest | Not built. The evaluator looks into definitions and catches errors, so a poisoned value could change a result silently. |
@@ -47,6 +47,14 @@ the body leads to the fallback of [its assignment](factored-trees.md), which eva
 
 `tests/differential/shared_trees.rs` compares 1,000 random specifications with the interpreter in every state, and the learned rules of 657 of them with the evaluator. Of the first 40, a key without its last argument makes
 19 differ, and a body that inherits the reads of its first path 7. Both faults show only where two paths share a subtree.
+
+## Successors that cannot be unknown
+
+Each step that may exceed a bound had a term for "the bound or an invariant is unknown on the successor". Two cases are now omitted. An invariant that reads no written field has the outcome that it has on the source, which is tested anyway.
+And a count is known after a step if the tree has a leaf for every count up to the greatest allowed one plus the step's growth. The test for unknown states fell from 0.44 to 0.37 s under a good plan, and on
+`Notebook_three_documents` under a bad one from 3.1 to 1.9.
+
+`tests/differential/bounds.rs` compares the learned rules of 200 random specifications with a bound, without exploration. A fault planted by hand that ignores the growth fails the first of them.
 
 ## Counting
 

@@ -129,3 +129,18 @@ a screened plan does not widen. Neither was measured alone on machines. With hal
 - Members that have no shards do not screen, and a planning round on sets still stops all members.
 - A run on a cluster starts on one worker. Its planning round is repeated when more workers join.
 - A probe can overrate a plan for a deep model, whose cost grows with the depth. The run then loses up to about a second before it returns to the flat space.
+
+## Learned models move tentatively
+
+`Notebook_three_documents` stayed flat for 26 s in 2 of 9 runs. Five further runs showed why: their probes included 0, 481, 7,000, 14,000, 31,000, 676,000 and 2,300,000 states a second, because a probe ends wherever
+the trees have a gap. Two earlier rules had tried to repair that with the geometric mean of probe and submodels, and with a pass for fast submodels. Both are gone, and so is the reduced margin.
+
+A learned model whose flat search is slow and expected to be long now moves once without a probe, and the search on sets is the measurement. All six rows of the benchmark that get a closed layout moved before too.
+Submodels must still reach a tenth of the flat rate: those of Notebook gave 0.1 to 8 million states a second, and those of a hash-like counter 1,300 to 6,500.
+
+Without a probe, nothing spoke for sets while their first closure lasted. A tuning round now reports the states in the unfinished closures.
+
+On several threads, a screening and a round each repeated the same probes, and each waited for the end of a flat level. On 4 threads, 1.8 and 2.1 s passed between the end of the preparation and the move. A tentative move has no
+screening: the round follows the level in which the preparation ends, which took 0.5 s. Each figure is one run on a loaded machine.
+
+Rejected: letting the screening choose the final plan in the background. It has an eighth of the threads, and still waited for two levels.

@@ -23,6 +23,9 @@ A flag that no state has had yet is in the key too.
 | **Read those parts before the fork**, so that each of their values has its own fork | Chosen. A further read cannot change a result, and tables need no change. |
 | Decide by the current state whether that helps | Rejected on paper. The first state has the least terms, in which every message is relevant. |
 | **Decide by probes of 48 flags, with sampled values for the parts** | Chosen. The parts may have 12 bits. |
+| Add all parts that the probes request in one round | Built first. The few relevant messages then request wide parts, so a guard with two variables was not hoisted. |
+| **Add only the most requested part in each round**, and keep those up to the last that ends further branches | Chosen. A variant of Viewstamped Replication to depth 13 fell from 9.3 to 7.3 s, and BookKeeper from 2.8 to 2.3 (with the fusion of filters). |
+| Hoist in the forks of conditions too | Built and removed. It was meant for etcd, whose table misses fell only from 6.7 to 5.3 per state while its evaluations tripled. No time changed. |
 
 A *probe* evaluates the branch of a flag up to its first query. Once a fork has had one miss per 32 flags, all of its flags are probed, and those whose branch ends
 without a query get an empty subtree. That is *pruning*.
@@ -36,7 +39,7 @@ without a query get an empty subtree. That is *pruning*.
 The first version was wrong: the test of a fold's keys is a speculation too, and ended the probe's. The comparison with the interpreter stopped etcd after 0.3 s, before any test had run.
 A probe now asserts that it is still a speculation at its end.
 
-`tests/differential/channels.rs` generates 60 specifications. 58 reach a probe, 40 hoist a read, and it catches three planted faults in them.
+`tests/differential/channels.rs` generates 60 specifications. All reach a probe, 40 hoist a read, and it catches three planted faults in them.
 
 ## Gains
 

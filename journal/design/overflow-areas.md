@@ -21,6 +21,7 @@ Dictionaries, packing, copies and new pages took over half of both Kafka runs. B
 | **A dictionary stores and hashes a value only up to the last word that any value has used.** A longer one rebuilds its table. | Chosen. Ids and hashes do not change, because the linear hash of a 0 is 0. Not timed alone. |
 | **Packing skips lanes without bits, and reads the rows once for all headers** | Chosen. Not timed alone. |
 | **With `--max-depth`, sampling expands no state at that depth** | Chosen. KIP-966 to depth 13 has 29 words instead of 59, and takes 3.1 to 3.5 s instead of 4.4. Raft with joint consensus has 55 instead of 101, at the same time. etcd, Zab and BookKeeper gained 5% or less. |
+| A sample of four times the size | Rejected, because it delays every unsaturated specification by about 0.5 s. Kafka 3.5 then has 18 words instead of 28, and takes 4.8 to 4.9 s instead of 5.8 to 6.2. Zab, KIP-966 and BookKeeper gain less than it costs. Walks on decision trees would make such a sample cheaper. |
 | Widening in place | Not built. See below. |
 
 The times are processor seconds on one thread of a loaded machine.

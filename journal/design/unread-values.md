@@ -19,7 +19,21 @@ Processor seconds on one thread of a loaded machine, from single runs of one opt
 
 A conjunct that reads a hidden variable is now evaluated also where an earlier one is false. Its errors count as false, as before, but a limit of the checker can end such a run, which has a violation, as a refusal.
 
-`tests/differential/channels.rs` generates 60 specifications, of which 21, 26, 15 and 9 reach the first four changes. Two write another value to a slot of sequences. It catches a planted fault in each. A second generator does the same for the last change.
+`tests/differential/channels.rs` generates 60 specifications, of which 9, 29, 20 and 15 reach the first four changes. Two write another value to a slot of sequences. It catches a planted fault in each. A second generator does the same for the last change.
+
+## Chains of filters
+
+Paxos is usually written with `p2bMessages == {m \in messages : m.type = "P2b"}`, over which further filters and quantifiers range. The tree branched on the list of all such messages, so Fast Paxos
+evaluated 3,200 nodes per state. Now the outer operator ranges over `messages` itself, and tests the inner filters first. That takes Fast Paxos from 6.0 to 1.0 s.
+
+| Outer operator | Why it is sound |
+|---|---|
+| A filter | It makes the evaluations of the definition in another order, as a speculation. After a failure the definition runs. |
+| A quantifier in a condition | It tests every element, as a speculation, so neither an error nor a doubt is skipped. After a failure the definition runs. |
+| `\E` in an action | A condition first shows that no filter fails on any element. The branches then have the order and the faults of the definition. |
+
+A `LET` definition with a bound variable is not fused into a quantifier: it is usually narrow and has several uses, each of which would be a fork. The opposite was not measured.
+47 of the 60 specifications reach a chain, and the tests catch a skipped filter.
 
 ## What was not built
 

@@ -81,6 +81,8 @@ pub enum PlantedFault {
     DroppedHiddenConjunct,
     /// Two edits of a bag count as equal if the second has all changes of the first.
     UncomparedEdits,
+    /// A filter or quantifier over a chain of filters skips the innermost one.
+    SkippedFilter,
 }
 
 #[cfg(feature = "planted-faults")]

@@ -12,6 +12,7 @@ use super::asymmetries::UNNAMED_SITE;
 use super::binders::{evaluate_first_bound, test_any_binding, watch_any_element};
 use super::branches::{confirm, run_action_branches, run_branch, run_branches, test_nested};
 use super::calls::{call_action, run_in_registers};
+use super::filter_chains::FilterChain;
 use super::guards::{GuardMode, evaluate_guard};
 use super::mistakes::Mistake;
 use super::probes::hoist_reads;
@@ -401,8 +402,20 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
         }
         NodeKind::Binder(Binder::Exists, bounds, body) => {
             let register = &bounds[0].0;
-            let set = evaluate_first_bound(evaluator, bounds)?;
+            let chain = match &bounds[..] {
+                [(_, set)] => FilterChain::find_total(evaluator, set)?,
+                _ => None,
+            };
+            let set = match &chain {
+                Some(chain) => chain.set,
+                None => evaluate_first_bound(evaluator, bounds)?,
+            };
             let branch = &mut |evaluator: &mut Evaluator, element| {
+                if let Some(chain) = &chain
+                    && !chain.contains(evaluator, element)?
+                {
+                    return Ok(());
+                }
                 evaluator.bind_register(*register, element, |it| run_action(it, body, rest))
             };
             hoist_reads(evaluator, *register, set, branch)?;

@@ -10,6 +10,7 @@ use super::branches::{
     collect_elements, confirm, find_recorded_cells, test_any_element, test_each_element,
     test_nested,
 };
+use super::filter_chains::{filter_chain, test_any_in_chain};
 use super::filters::{filter_lazily, map_lazily};
 use super::speculation::Optimization;
 use super::validation::{evaluate_validated, validate_bounds};
@@ -148,7 +149,7 @@ pub(super) fn find_subset(
 }
 
 /// Returns the result of [`collect_elements`] as a set.
-fn collect_subset(
+pub(super) fn collect_subset(
     evaluator: &mut Evaluator,
     set: Value,
     test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
@@ -258,6 +259,11 @@ pub(super) fn evaluate_binder(
         evaluator.watch_subset_choice(*register, base)?;
         return find_subset(evaluator, base, &test)?.ok_or(Fault::Evaluation);
     }
+    if binder == Binder::Filter
+        && let Some(subset) = filter_chain(evaluator, set, &test)?
+    {
+        return Ok(subset);
+    }
     let set = evaluate_first_bound(evaluator, bounds)?;
     match binder {
         Binder::Filter => filter_elements(evaluator, set, &test),
@@ -294,7 +300,7 @@ pub(super) fn test_any_binding(
     if let Some(base) = find_large_power_set(evaluator, set)? {
         return test_any_subset(evaluator, *register, base, &test);
     }
-    if let Some(is_found) = bags::test_any_key(evaluator, bounds, &test)? {
+    if let Some(is_found) = test_any_unformed(evaluator, bounds, &test)? {
         return Ok(is_found);
     }
     let set = evaluate_first_bound(evaluator, bounds)?;
@@ -302,6 +308,19 @@ pub(super) fn test_any_binding(
         return test_any_element(evaluator, set, test);
     }
     watch_any_element(evaluator, *register, set, test)
+}
+
+/// Returns whether `test` holds for an element of the first of `bounds`, if that is decided without forming the set.
+#[inline]
+pub(super) fn test_any_unformed(
+    evaluator: &mut Evaluator,
+    bounds: &Bounds,
+    test: &dyn Fn(&mut Evaluator, Value) -> Fallible<bool>,
+) -> Fallible<Option<bool>> {
+    match bags::test_any_key(evaluator, bounds, test)? {
+        None => test_any_in_chain(evaluator, bounds, test),
+        is_found => Ok(is_found),
+    }
 }
 
 /// Like [`test_any_element`], for the watched site at `register`.

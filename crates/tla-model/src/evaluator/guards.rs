@@ -3,9 +3,8 @@
 use fleetcheck_tla::{Binder, Builtin};
 
 use super::Evaluator;
-use super::bags::test_any_key;
-use super::binders::{evaluate_first_bound, test_any_binding};
-use super::branches::{record_hit, run_branches, run_element_branches, test_nested};
+use super::binders::{evaluate_first_bound, test_any_binding, test_any_unformed};
+use super::branches::{record_hit, record_hits, run_branches, test_nested};
 use super::calls::enter_reference;
 use super::universal::test_universal;
 use crate::code::{Node, NodeKind};
@@ -62,16 +61,12 @@ pub(super) fn evaluate_guard(
             let register = &bounds[0].0;
             let test_key =
                 |it: &mut Evaluator, key| it.bind_register(*register, key, |it| test(it, body));
-            if let Some(is_found) = test_any_key(evaluator, bounds, &test_key)? {
+            if let Some(is_found) = test_any_unformed(evaluator, bounds, &test_key)? {
                 return Ok(is_found);
             }
             let set = evaluate_first_bound(evaluator, bounds)?;
             test_nested(evaluator, |evaluator| {
-                run_element_branches(evaluator, set, &mut |evaluator, element| {
-                    evaluator.bind_register(*register, element, |evaluator| {
-                        record_guard(evaluator, body)
-                    })
-                })
+                record_hits(evaluator, set, &test_key)
             })
         }
         NodeKind::Cached(cell, body) if !evaluator.routines.definition_cells.contains(cell) => {

@@ -10,6 +10,7 @@ pub mod branches;
 mod builtins;
 mod calls;
 mod cell_edits;
+mod filter_chains;
 mod filters;
 mod guards;
 mod handlers;

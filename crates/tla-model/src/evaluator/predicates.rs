@@ -2,8 +2,7 @@
 
 use fleetcheck_tla::{Binder, Builtin};
 
-use super::bags::test_any_key;
-use super::binders::evaluate_first_bound;
+use super::binders::{evaluate_first_bound, test_any_unformed};
 use super::branches::{confirm, run_branches, run_element_branches};
 use super::validation::{evaluate_validated, validate_set};
 use super::{Evaluator, membership};
@@ -64,7 +63,7 @@ pub fn check_predicate(evaluator: &mut Evaluator, node: &Node, expected: bool) -
                     Ok(it.evaluate_condition(body)? != expected)
                 })
             };
-            if let Some(is_refuted) = test_any_key(evaluator, bounds, &refutes)? {
+            if let Some(is_refuted) = test_any_unformed(evaluator, bounds, &refutes)? {
                 return confirm(!is_refuted);
             }
             let set = evaluate_first_bound(evaluator, bounds)?;

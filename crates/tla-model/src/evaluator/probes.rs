@@ -3,6 +3,7 @@
 //!
 //! A *probe* evaluates the branch of a flagged element, which the state may lack, up to its first query.
 
+use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -35,8 +36,8 @@ pub(super) struct ProbeState {
     miss_counts: FxHashMap<u32, u32>,
     /// By cell, the parts that are read from there on, before a fork.
     hoisted_shapes: FxHashMap<u32, Shapes>,
-    /// The registers of the quantifiers that no hoisted read helps.
-    unhoisted_registers: FxHashSet<Register>,
+    /// The register and the shape of each quantifier that no hoisted read helps.
+    unhoisted_sites: FxHashSet<(Register, usize)>,
 }
 
 impl ProbeState {
@@ -128,8 +129,8 @@ pub(super) fn prune_fork(
     Ok(())
 }
 
-/// Precedes a fork over the lazy `set`, whose elements are bound to `register`. If most branches begin with the same few
-/// reads, and many end after those, it makes them now. Each of their values then has a fork in which those branches are empty.
+/// Precedes a fork over the lazy `set`, whose elements are bound to `register`. If many branches begin with the same few
+/// reads, and end after those, it makes them now. Each of their values then has a fork in which those branches are empty.
 pub(super) fn hoist_reads(
     evaluator: &mut Evaluator,
     register: Register,
@@ -148,7 +149,13 @@ pub(super) fn hoist_reads(
     let cell = (reader.recorder.get_cursor()).expect("only a recorded evaluation has unread sets");
     let shapes = match evaluator.probes.hoisted_shapes.get(&(cell as u32)) {
         Some(shapes) => shapes.clone(),
-        None if evaluator.probes.unhoisted_registers.contains(&register) => return Ok(()),
+        None if evaluator
+            .probes
+            .unhoisted_sites
+            .contains(&(register, shape)) =>
+        {
+            return Ok(());
+        }
         None => {
             let shapes = match evaluator.may_probe() {
                 true => select_hoisted_shapes(evaluator, shape, flag_count, branch)?,
@@ -156,7 +163,7 @@ pub(super) fn hoist_reads(
             };
             let probes = &mut evaluator.probes;
             if shapes.is_empty() {
-                probes.unhoisted_registers.insert(register);
+                probes.unhoisted_sites.insert((register, shape));
             } else {
                 probes.hoisted_shapes.insert(cell as u32, shapes.clone());
             }
@@ -172,37 +179,42 @@ pub(super) fn hoist_reads(
     Ok(())
 }
 
+/// Adds the part that most probes read first, as long as the parts are narrow. Returns those up to the last that has ended
+/// further branches, if together they end a fifth of all branches, or nearly all that read anything.
 fn select_hoisted_shapes(
     evaluator: &mut Evaluator,
     shape: usize,
     flag_count: usize,
     branch: Branch,
 ) -> Fallible<Shapes> {
-    let (mut shapes, mut first_unknown_count) = (Shapes::new(), None);
-    let sample_size = SAMPLE_SIZE.min(flag_count);
-    let random = &mut fastrand::Rng::with_seed(0);
-    let flags = random.choose_multiple(0..flag_count, sample_size);
+    let flags = fastrand::Rng::with_seed(0).choose_multiple(0..flag_count, SAMPLE_SIZE);
+    // By the number of assumed parts, the branches that are not empty.
+    let (mut shapes, mut unknown_counts) = (Shapes::new(), Vec::new());
     loop {
-        let (mut unknown_count, mut next_shapes) = (0, shapes.clone());
+        let mut requests = Vec::new();
         for &flag in &flags {
             let outcome = probe_flag(evaluator, (shape, flag), &shapes, branch)?;
-            if let ProbeOutcome::Unknown(requested) = outcome {
-                unknown_count += 1;
-                next_shapes.extend(requested.filter(|it| !next_shapes.contains(it)));
+            if let ProbeOutcome::Unknown(requested_shape) = outcome {
+                requests.push(requested_shape.filter(|it| !shapes.contains(it)));
             }
         }
-        let first_unknown_count = *first_unknown_count.get_or_insert(unknown_count);
-        if 3 * unknown_count <= 2 * first_unknown_count {
-            return Ok(shapes);
-        }
+        unknown_counts.push(requests.len());
+        let request_counts = requests.into_iter().flatten().sorted().dedup_with_count();
+        shapes.extend(request_counts.max().map(|(_, shape)| shape));
         let inputs = &evaluator.reader.inputs;
-        let slots = next_shapes.iter().flat_map(|&it| inputs.get_slots(it));
-        if 3 * first_unknown_count < 2 * sample_size
-            || next_shapes.len() == shapes.len()
+        let slots = shapes.iter().flat_map(|&it| inputs.get_slots(it));
+        if shapes.len() < unknown_counts.len()
             || slots.map(|slot| slot.bits.width).sum::<u32>() > MAX_HOISTED_WIDTH
         {
-            return Ok(Shapes::new());
+            break;
         }
-        shapes = next_shapes;
     }
+    let first_count = unknown_counts[0];
+    let length = (1..unknown_counts.len())
+        .rfind(|&it| 12 * (unknown_counts[it - 1].saturating_sub(unknown_counts[it])) > first_count)
+        .unwrap_or(0);
+    let ended_count = first_count.saturating_sub(unknown_counts[length]);
+    let is_useful = 5 * ended_count >= flags.len() || 8 * ended_count >= 7 * first_count;
+    shapes.truncate(if is_useful { length } else { 0 });
+    Ok(shapes)
 }

@@ -8,6 +8,7 @@ use super::binders::{Bounds, evaluate_first_bound, find_large_power_set, test_an
 use super::branches::{
     confirm, record_hit, run_branch, run_branches, run_element_branches, test_nested,
 };
+use super::filter_chains::test_any_in_chain;
 use super::speculation::Optimization;
 use crate::code::{Node, NodeKind, Register};
 use crate::fault::Fallible;
@@ -40,6 +41,12 @@ pub(super) fn test_universal(
         // The empty set is the first in every order.
         return Ok(test_subset(evaluator, Value::EMPTY_SET)?
             && !test_any_subset(evaluator, *register, base, &is_exception)?);
+    }
+    let is_exception = |evaluator: &mut Evaluator, element| {
+        evaluator.bind_register(bounds[0].0, element, |it| Ok(!test(it, body)?))
+    };
+    if let Some(has_exception) = test_any_in_chain(evaluator, bounds, &is_exception)? {
+        return Ok(!has_exception);
     }
     Universal::evaluate_bounds(evaluator, bounds, body)?.test_bindings(evaluator, test)
 }

@@ -12,7 +12,8 @@ use crate::{Coverage, Reference, compare_states, load_specification};
 
 const SEED_COUNT: u64 = 60;
 const STATE_COUNT: usize = 300;
-const FAULTS: [PlantedFault; 8] = [
+const FAULTS: [PlantedFault; 9] = [
+    PlantedFault::SkippedFilter,
     PlantedFault::UncomparedEdits,
     PlantedFault::LeakedProbe,
     PlantedFault::IgnoredProbeHit,
@@ -31,6 +32,9 @@ VARIABLES term, owner, messages, network, channels
 Symmetry == Permutations(Process)
 Letter(round, sender) == [round |-> round, sender |-> sender]
 Copies(round) == {Letter(round, sender) : sender \in Process \ {owner}}
+Early == {letter \in messages : letter.round < 3}
+Pending(process) == {letter \in DOMAIN network : letter.sender # process /\ network[letter] > 0}
+Divisors == {letter \in Early : 2 \div (letter.round + 2 - term[owner]) >= 0}
 Broadcast(copies, bag) ==
   [key \in DOMAIN bag |-> IF key \in copies THEN bag[key] + 1 ELSE bag[key]] @@ [key \in copies \ DOMAIN bag |-> 1]
 Init == /\ term = [p \in Process |-> 0] /\ owner \in Process
@@ -46,8 +50,23 @@ Bound == (\A key \in DOMAIN network : network[key] <= 3) /\ \A p \in Process : C
 Monotonic == term'[owner] >= 0
 ";
 
+/// The last one fails on some messages.
+const SETS: [&str; 7] = [
+    "messages",
+    "messages",
+    "DOMAIN network",
+    "DOMAIN network",
+    "Early",
+    "Pending(owner)",
+    "Divisors",
+];
+
 /// The last ones fail on some messages.
-const GUARDS: [&str; 15] = [
+const GUARDS: [&str; 20] = [
+    r"Cardinality({other \in Early : other.sender = message.sender}) # 2",
+    r"\A other \in Pending(owner) : other.round # message.round",
+    r"LET late == {other \in Pending(message.sender) : other.round > 1} IN late = {} \/ \E other \in late : other.round = 3",
+    r"(\E other \in Early : other.round = term[owner]) = (message.round > 0)",
     r"FoldSet(LAMBDA other, sum : IF other.round = 2 THEN sum + network[other] ELSE sum, 0, DOMAIN network) # 1",
     r"network = Broadcast({message} \cap Copies(1), network)",
     r"[key \in DOMAIN network |-> IF key = message THEN 0 ELSE network[key]] # (message :> term[owner]) @@ network",
@@ -61,12 +80,13 @@ const GUARDS: [&str; 15] = [
     r"Cardinality({other \in DOMAIN network : other.round = 0}) # 1",
     r"Copies(message.round) \cap messages # {}",
     r"Len(Append(channels[owner], 1)) # 2",
+    r"(\E other \in Divisors : 2 \div (2 - other.round) = 1) \/ message.round = 0",
     r"2 \div (message.round + 2 - term[owner]) >= 0",
     r#"message.round = 3 => {"a"} \ DOMAIN network # {}"#,
 ];
 
 /// The index of a variable, and its new value. The last ones fail, or leave the sampled shapes, in some states.
-const ASSIGNMENTS: [(usize, &str); 14] = [
+const ASSIGNMENTS: [(usize, &str); 17] = [
     (0, "[term EXCEPT ![message.sender] = message.round]"),
     (2, r"messages \ {message}"),
     (
@@ -101,6 +121,15 @@ const ASSIGNMENTS: [(usize, &str); 14] = [
     ),
     (
         4,
+        r"[channels EXCEPT ![owner] = IF Len(@) = 4 THEN @ @@ (7 :> 0) ELSE @]",
+    ),
+    (
+        4,
+        r"[channels EXCEPT ![owner] = IF Len(@) = 3 THEN (0 :> 0) @@ @ ELSE Append(@, 2)]",
+    ),
+    (4, r"[channels EXCEPT ![owner] = <<>>]"),
+    (
+        4,
         r"[channels EXCEPT ![owner] = IF @ = <<1, 2>> \/ @ = <<3, 0, 1>> THEN @ @@ (7 :> 0) ELSE <<>>]",
     ),
     (4, r"[channels EXCEPT ![message.sender] = Tail(@)]"),
@@ -113,9 +142,9 @@ const ASSIGNMENTS: [(usize, &str); 14] = [
 fn generate_specification(seed: u64) -> (String, String) {
     let (random, mut module) = (&mut fastrand::Rng::with_seed(seed), PRELUDE.to_owned());
     // A failure ends the comparison of a state, so most specifications have none.
-    let omitted_count = if seed % 5 == 4 { 0 } else { 2 };
+    let omitted_count = if seed % 5 == 4 { 0 } else { 3 };
     for index in 0..4 {
-        let set = random.choice(["messages", "DOMAIN network"]).unwrap();
+        let set = SETS[random.usize(..SETS.len() - omitted_count / 3)];
         let guards = (0..random.usize(1..3))
             .map(|_| format!("({})", GUARDS[random.usize(..GUARDS.len() - omitted_count)]))
             .join(r" /\ ");

@@ -57,6 +57,8 @@ pub enum Hook {
     ForgetRoots,
     /// Plants a fault: strong fairness is treated as weak.
     WeakenFairness,
+    /// Plants a fault: a cycle of orbits is taken for a cycle of states.
+    FollowOrbits,
     /// Compares a state of every batch with the oracle, whatever that costs.
     SampleEveryBatch,
 }
@@ -110,7 +112,11 @@ impl TestHooks {
     }
 
     pub(crate) fn get_liveness_fault(&self) -> Option<PlantedFault> {
-        (self.contains(Hook::WeakenFairness)).then_some(PlantedFault::WeakenFairness)
+        let faults = [
+            (Hook::WeakenFairness, PlantedFault::WeakenFairness),
+            (Hook::FollowOrbits, PlantedFault::FollowOrbits),
+        ];
+        (faults.into_iter()).find_map(|(hook, fault)| self.contains(hook).then_some(fault))
     }
 }
 

@@ -126,7 +126,7 @@ pub struct Progress {
     pub expanded_entry_count: u64,
     /// An estimate of the work that remains, unless the levels show no end yet.
     pub remaining_entry_count: Option<u64>,
-    /// How much of a rebuild or of a counterexample is done, or of this member's part of a flat audit.
+    /// How much of a rebuild, a pass of the liveness check or a counterexample is done, or of this member's part of a flat audit.
     pub phase_percentage: Option<u8>,
     /// States owned by this member.
     pub owned_state_count: u128,

@@ -224,6 +224,8 @@ pub struct PruningReport {
     pub lacks_memory: bool,
     /// The `min_position` of the next round, unless every block has been taken.
     pub next_position: Option<u64>,
+    /// The states of the blocks that the round has taken.
+    pub taken_count: u64,
     pub findings: PruningFindings,
     pub counts: PruningCounts,
 }
@@ -231,6 +233,7 @@ pub struct PruningReport {
 impl PruningReport {
     fn merge(&mut self, other: Self) {
         self.members.extend(other.members);
+        self.taken_count += other.taken_count;
         self.lacks_memory |= other.lacks_memory;
         self.next_position = self.next_position.max(other.next_position);
         self.findings.entered_queries |= other.findings.entered_queries;

@@ -13,9 +13,11 @@ use crate::{Error, Result};
 #[derive(Clone)]
 pub struct Problem {
     pub model: Arc<dyn Model>,
-    /// The flat space then holds representatives, on which no cycle query can be decided: a cycle of
+    /// The flat space then holds representatives, whose edges decide no cycle query: a cycle of
     /// orbits does not tell which rule instances it takes.
     pub canonicalizer: Option<Arc<dyn Canonicalizer>>,
+    /// Whether every permutation fixes each cycle query. Then the states of an orbit have the same facts.
+    pub has_fixed_queries: bool,
     /// The reduction under which the states were found. It must be `None` if there are cycle queries.
     pub stubborn_sets: Option<Arc<dyn StubbornSets>>,
     pub stop: CancellationToken,
@@ -44,6 +46,9 @@ pub enum PlantedFault {
     /// The same states share their facts.
     #[cfg(feature = "planted-faults")]
     IgnoreAmbiguity,
+    /// The pruning follows the steps between representatives.
+    #[cfg(feature = "planted-faults")]
+    FollowOrbits,
 }
 
 impl Problem {
@@ -55,7 +60,12 @@ impl Problem {
         !self.get_description().cycle_queries.is_empty()
     }
 
-    /// Returns the number of cycle queries that the flat space can decide.
+    /// Returns the number of cycle queries that the pruning can decide.
+    pub(crate) fn count_pruned_queries(&self) -> usize {
+        self.get_description().cycle_queries.len() * usize::from(self.has_fixed_queries)
+    }
+
+    /// Returns the number of cycle queries that the edges of the flat space can decide.
     pub(crate) fn count_flat_queries(&self) -> usize {
         match self.canonicalizer {
             Some(_) => 0,

@@ -13,6 +13,8 @@ pub struct ScalarsetLayout {
     pub rule_coordinates: Vec<Vec<Coordinate>>,
     /// The same per cover.
     pub cover_coordinates: Vec<Vec<Coordinate>>,
+    /// The same per cycle query. Every permutation fixes a query without any.
+    pub query_coordinates: Vec<Vec<Coordinate>>,
 }
 
 /// A scalarset value that contributes `value * stride` to the index of a field or rule instance.
@@ -31,6 +33,11 @@ impl ScalarsetLayout {
     /// Returns the least index of the fields that differ from `field` only in scalarset subscripts.
     pub fn get_field_orbit(&self, field: usize) -> usize {
         field - sum_offsets(&self.field_coordinates[field])
+    }
+
+    /// Whether every permutation fixes each of the first `query_count` cycle queries.
+    pub fn fixes_queries(&self, query_count: usize) -> bool {
+        (0..query_count).all(|query| self.query_coordinates.get(query).is_some_and(Vec::is_empty))
     }
 
     /// Returns the layout of the scalarsets whose index satisfies `is_kept`, in the same order.
@@ -67,6 +74,9 @@ impl ScalarsetLayout {
             cover_coordinates: self
                 .cover_coordinates
                 .iter()
+                .map(select_coordinates)
+                .collect(),
+            query_coordinates: (self.query_coordinates.iter())
                 .map(select_coordinates)
                 .collect(),
         }

@@ -57,6 +57,7 @@ fn compute_phase_percentage(search: &Search) -> Option<u8> {
     match &search.step {
         // Each member fills in its own.
         RoundStep::Audit => ledger.strategy.plan.is_none().then_some(0),
+        RoundStep::Liveness(check) => check.compute_percentage(),
         RoundStep::FindPredecessor {
             level, fractions, ..
         } => {

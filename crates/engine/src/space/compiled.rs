@@ -59,6 +59,10 @@ impl CompiledProblem {
             liveness: fleetcheck_liveness::Problem {
                 model: Arc::clone(&problem.model),
                 canonicalizer: canonicalizer.clone(),
+                has_fixed_queries: problem.symmetry.as_ref().is_none_or(|group| {
+                    (group.get_layout())
+                        .fixes_queries(problem.model.get_description().cycle_queries.len())
+                }),
                 memory: Some(Arc::clone(&memory)),
                 stubborn_sets: match &problem.reduction {
                     Reduction::Stubborn(sets) => Some(Arc::clone(sets)),

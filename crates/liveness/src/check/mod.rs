@@ -62,7 +62,7 @@ pub struct Check {
 
 impl Check {
     /// `state_count` is the number of states that the graph must have. If it `is_flat` and the problem has a
-    /// canonicalizer, the check ends before the cycle queries.
+    /// canonicalizer, the check ends at the first cycle query that needs edges.
     pub fn new(state_count: u128, is_flat: bool, progress: &Progress, problem: &Problem) -> Self {
         let scope = LinkScope::create_unpruned(problem, progress.decided_count);
         let mut check = Self {
@@ -112,8 +112,18 @@ impl Check {
 
     /// Whether `progress` has every property that this check can decide.
     pub fn is_finished(&self, progress: &Progress, problem: &Problem) -> bool {
+        let is_query = progress.decided_count >= problem.get_description().liveness.len();
+        let needs_edges = !self.is_pruning() && self.scope.needs_edges(progress.decided_count);
         progress.is_finished(problem)
-            || self.has_orbits && progress.decided_count >= problem.get_description().liveness.len()
+            || self.has_orbits && is_query && (needs_edges || !problem.has_fixed_queries)
+    }
+
+    /// Returns how much of the running pass is done, if there is one.
+    pub fn compute_percentage(&self) -> Option<u8> {
+        match &self.phase {
+            Phase::Pruning(pass) => Some(pass.compute_percentage()),
+            _ => None,
+        }
     }
 
     /// Selects the next operations, unless the check becomes finished. `report` is that of all
@@ -154,7 +164,7 @@ impl Check {
                     Next::Run(operations) => Next::Run(operations),
                     Next::Finished(scope) => {
                         tracing::debug!(?scope, ?self.pruning_counts, "pruned the liveness graph");
-                        (self.scope, self.graph) = (scope, None);
+                        (self.scope, self.graph, self.phase) = (scope, None, Phase::Graph);
                         Next::Run(self.start_property(progress, problem))
                     }
                 }

@@ -79,7 +79,7 @@ impl Pass {
             first_property.saturating_sub(all_goal_count),
         );
         let indexes = first_query
-            ..(problem.count_flat_queries()).min(first_query + FACT_BIT_COUNT - group_count);
+            ..(problem.count_pruned_queries()).min(first_query + FACT_BIT_COUNT - group_count);
         let queries = (indexes.clone().zip(group_count..))
             .filter_map(|(index, bit)| LoopQuery::new(problem, index, 1 << bit));
         Self {
@@ -120,6 +120,8 @@ pub struct PassCheck {
     state_count: u128,
     /// The members that have states.
     members: Vec<u32>,
+    /// The states of the blocks that the rounds have taken.
+    taken_count: u128,
 }
 
 impl PassCheck {
@@ -132,8 +134,13 @@ impl PassCheck {
             first_property,
             state_count,
             members: Vec::new(),
+            taken_count: 0,
         };
         (check, vec![Operation::Prune(survey)])
+    }
+
+    pub fn compute_percentage(&self) -> u8 {
+        (100 * self.taken_count / self.state_count.max(1)) as u8
     }
 
     /// `report` is that of `operation`.
@@ -143,6 +150,7 @@ impl PassCheck {
         mut report: PruningReport,
         problem: &Problem,
     ) -> Next<LinkScope> {
+        self.taken_count += u128::from(report.taken_count);
         let create_scope =
             || Pass::new(problem, self.first_property).create_scope(report.findings, problem);
         let insert_piece = |piece, members: &[u32]| PruningOperation::InsertStates {

@@ -13,6 +13,7 @@ fn create_problem(model: &Arc<GraphModel>, planted_fault: Option<PlantedFault>) 
     Problem {
         model: model.clone(),
         canonicalizer: None,
+        has_fixed_queries: true,
         memory: None,
         stubborn_sets: None,
         stop: Default::default(),

@@ -195,6 +195,7 @@ fn check_model(seed: u64, weakens_fairness: bool, statistics: &Statistics) -> bo
         problem: Problem {
             model: compiled.clone(),
             canonicalizer: None,
+            has_fixed_queries: true,
             memory: None,
             stubborn_sets: None,
             stop: CancellationToken::default(),

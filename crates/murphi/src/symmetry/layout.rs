@@ -47,6 +47,9 @@ pub fn describe_scalarsets(model: &TypedModel, scalarsets: &[TypeId]) -> Scalars
                 None => vec![Vec::new()],
             })
             .collect(),
+        query_coordinates: (model.leadsto.iter())
+            .flat_map(|leadsto| list_instance_coordinates(&leadsto.goal.header))
+            .collect(),
     }
 }
 

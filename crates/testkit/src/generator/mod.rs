@@ -19,7 +19,7 @@ use std::rc::Rc;
 pub use fragments::Fragment;
 use lvalues::Variable;
 use routines::Routine;
-pub use temporal::generate_temporal_model;
+pub use temporal::{generate_symmetric_model, generate_temporal_model};
 use types::Type;
 
 /// The subset of the language that a generated model may use.

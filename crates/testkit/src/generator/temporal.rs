@@ -68,6 +68,56 @@ end;\n",
     text
 }
 
+/// Returns such a model with interchangeable processes that pass a token, without which some of their rules are disabled.
+/// Most of its properties quantify over the processes, and so are symmetric.
+pub fn generate_symmetric_model(seed: u64) -> String {
+    let mut random = fastrand::Rng::with_seed(!seed);
+    let rewrite_line = |line: &str| {
+        let item =
+            (line.strip_prefix("ruleset p: Process do ")).and_then(|it| it.strip_suffix(" end;"));
+        let property = item.and_then(|it| {
+            it.strip_prefix("liveness ")?
+                .strip_suffix(';')?
+                .split_once(' ')
+        });
+        match property {
+            Some((name, formula)) if random.u8(..4) > 0 => {
+                let quantify = |condition| {
+                    let quantifier = ["exists", "forall"][random.usize(..2)];
+                    format!("{quantifier} p: Process do {condition} end")
+                };
+                format!(
+                    "liveness {name} {};",
+                    formula.split(" leadsto ").map(quantify).join(" leadsto ")
+                )
+            }
+            None if item.is_some() && random.u8(..4) > 0 => {
+                line.replace(" ==> ", " & holder = p ==> ")
+            }
+            _ => line.to_owned(),
+        }
+    };
+    let text = generate_temporal_model(seed)
+        .lines()
+        .map(rewrite_line)
+        .join("\n");
+    let replacements = [
+        ("Process: 0 .. 1;", "Process: scalarset(2);"),
+        ("Process: 0 .. 2;", "Process: scalarset(3);"),
+        ("var x,", "var holder: Process; x,"),
+        ("ruleset first:", "ruleset first_holder: Process; first:"),
+        (
+            "startstate begin",
+            "startstate begin holder := first_holder;",
+        ),
+    ];
+    let text = (replacements.iter()).fold(text, |text, (old, new)| text.replace(old, new));
+    let guard = draw_atom(&mut random, &VARIABLES);
+    format!(
+        "{text}\nruleset p: Process; q: Process do rule holder = p & ({guard} | x != 1) ==> holder := q; end; end;\n"
+    )
+}
+
 /// The last variable exists only in a ruleset over the processes.
 const VARIABLES: [&str; 4] = ["x", "y", "z", "phase[p]"];
 

@@ -1,14 +1,16 @@
 //! The product against the reference on random models with fairness, under every reduction.
 
-use fleetcheck_engine::{DeadlockMode, Hook, Problem, SearchOrder, TestHooks};
+use fleetcheck_engine::{DeadlockMode, Hook, Problem, SearchOrder, Space, TestHooks};
 use fleetcheck_job::{PartialOrderReduction, RunOptions};
-use fleetcheck_testkit::generator::{Profile, generate_model, generate_temporal_model};
+use fleetcheck_testkit::generator::{
+    Profile, generate_model, generate_symmetric_model, generate_temporal_model,
+};
 use fleetcheck_testkit::product::{
     create_plain_options, draw_hooks, expect_reference_result, find_difference, prepare_job,
     run_searches, search_problem,
 };
 use fleetcheck_testkit::reference::StateGraph;
-use fleetcheck_testkit::seeds::check_seeds;
+use fleetcheck_testkit::seeds::{Statistics, check_seeds};
 
 use crate::{STATE_LIMIT, parse_text};
 
@@ -81,4 +83,55 @@ fn strong_fairness_that_is_treated_as_weak_is_noticed() {
             !result.is_ok_and(|result| find_difference(&graph, &options, &result).is_ok())
         })
     }));
+}
+
+/// Checks a random model with interchangeable processes state by state, and returns whether the result is the reference's.
+fn check_orbits(seed: u64, hook: Option<Hook>, statistics: &Statistics) -> bool {
+    let text = generate_symmetric_model(seed);
+    let model = parse_text(&text);
+    let Some(graph) = StateGraph::explore_model(&model, STATE_LIMIT) else {
+        return true;
+    };
+    let options = RunOptions {
+        symmetry: Some(true),
+        deadlock: Some(DeadlockMode::Off),
+        ..create_plain_options()
+    };
+    let mut search_count = 0;
+    let result = run_searches(&text, &options, |mut problem| {
+        search_count += 1;
+        problem.tuning.space = Some(Space::Flat);
+        problem.hooks.enabled.extend(hook);
+        search_problem(problem, 1)
+    });
+    if hook.is_some() {
+        return result.is_ok_and(|result| find_difference(&graph, &options, &result).is_ok());
+    }
+    let result = expect_reference_result(&graph, &options, result);
+    if result.reductions.symmetry && Some(result.states) < result.concrete_states {
+        let verdict = result.violation.map_or("verified", |_| "violated");
+        statistics.count_case(format!("{verdict} in search {search_count}"));
+    }
+    true
+}
+
+#[test]
+fn a_symmetric_leadsto_that_holds_needs_no_search_without_symmetry() {
+    let statistics = check_seeds(100, |seed, statistics| {
+        _ = check_orbits(seed, None, statistics)
+    });
+    statistics.assert_cases_occur(&[
+        "verified in search 1",
+        "verified in search 2",
+        "violated in search 2",
+    ]);
+}
+
+#[test]
+fn a_cycle_of_orbits_that_is_taken_for_one_of_states_is_noticed() {
+    assert!((0..2000).any(|seed| !check_orbits(
+        seed,
+        Some(Hook::FollowOrbits),
+        &Statistics::default()
+    )));
 }

@@ -5,6 +5,8 @@
 //! between undecided states, and decide each strongly connected component for all properties of the pass at once.
 //! A query has no match if no candidate may begin its suffix. Otherwise only its candidates get edges.
 //!
+//! Under symmetry, the threads follow concrete states, and the facts belong to their orbits.
+//!
 //! Any member can expand any state, so cycles may cross members. Each has the facts of all states, and gets those
 //! of the others between rounds. If a component exceeds the memory of a thread, the pass is *abandoned*, and
 //! the undecided states remain candidates.
@@ -134,8 +136,13 @@ fn start_pass<S: NodeSpace>(
         .map_or(slot_count * size_of::<u32>(), |_| 0);
     let max_state_count =
         (state_count / UNDECIDED_STATE_DIVISOR / thread_count).max(MIN_UNDECIDED_LIMIT);
+    // A component may have more states than the search has orbits.
+    let max_concrete_count = problem
+        .canonicalizer
+        .as_ref()
+        .map_or(2 * state_count, |_| usize::MAX);
     let max_task_bytes =
-        max_state_count.min(2 * state_count) * subgraph::estimate_node_bytes(problem);
+        max_state_count.min(max_concrete_count) * subgraph::estimate_node_bytes(problem);
     let free_bytes = (environment.host).free_memory(table_bytes + thread_count * max_task_bytes);
     let spare_bytes =
         (memory_shares::PRUNING.compute_bytes(free_bytes as u64) as usize).checked_sub(table_bytes);
@@ -294,6 +301,9 @@ fn decide_blocks<S: NodeSpace>(
         let Worker {
             context, report, ..
         } = worker;
+        report.pruning.taken_count += (tasks[task].iter())
+            .map(|&it| u64::from(round.graph.blocks[it].node_count))
+            .sum::<u64>();
         Task::new(
             shared,
             round,
@@ -322,7 +332,8 @@ fn test_start_states<S: NodeSpace>(
             .iter()
             .fold(entered_queries, |mask, it| mask & !it.bit),
     );
-    let states = problem.list_start_states()?;
+    let mut states = problem.list_start_states()?;
+    (states.iter_mut()).for_each(|state| problem.canonicalize_state(state));
     let batches = Vec::from_iter(states.chunks(BATCH_LENGTH));
     threads.run_tasks(round, batches.len(), |worker, batch| {
         let (evaluator, states) = (

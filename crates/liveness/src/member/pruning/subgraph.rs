@@ -1,8 +1,8 @@
 //! The undecided states that one task has met, with the edges between them.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
 
-use indexmap::IndexSet;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::facts::{AMBIGUOUS, DECIDED, FactTable, Facts, Fingerprint};
@@ -19,14 +19,17 @@ const AUXILIARY_NODE_BYTES: usize = 48;
 /// Vectors grow by doubling, and a compaction copies them.
 const CAPACITY_FACTOR: usize = 3;
 
-/// The key of a state without a slot of its own is this, plus its index among those states.
-const FIRST_AMBIGUOUS_KEY: usize = 1 << (usize::BITS - 1);
+/// The key of a state is its slot if that identifies it. Otherwise it is a hash with this bit.
+const FIRST_HASHED_KEY: usize = 1 << (usize::BITS - 1);
+/// The slot of an ambiguous state.
+const NO_SLOT: usize = usize::MAX;
 
 /// A state while a task holds it.
 #[derive(Clone)]
 pub struct Vertex {
-    /// Its slot in the table, unless that is ambiguous.
     key: usize,
+    /// These two are those of its representative.
+    slot: usize,
     pub fingerprint: Fingerprint,
     /// Until it is decided: its own goals, and what it inherits over the edges that are not stored.
     pub facts: Facts,
@@ -46,7 +49,7 @@ impl Vertex {
 
     #[inline]
     pub fn get_slot(&self) -> Option<usize> {
-        (self.key < FIRST_AMBIGUOUS_KEY).then_some(self.key)
+        (self.slot != NO_SLOT).then_some(self.slot)
     }
 
     /// Takes the facts from `table` if another task has decided the state, and returns whether one has.
@@ -97,7 +100,6 @@ pub struct Subgraph {
     pub edges: Vec<SubgraphEdge>,
     pub edge_labels: Vec<u64>,
     vertices_by_key: FxHashMap<usize, u32>,
-    ambiguous_states: IndexSet<Box<[u64]>, FxBuildHasher>,
     /// All are `EXCLUDED` between two decompositions.
     marks: Vec<u32>,
 }
@@ -134,7 +136,6 @@ impl Subgraph {
             edges: Vec::new(),
             edge_labels: Vec::new(),
             vertices_by_key: FxHashMap::default(),
-            ambiguous_states: IndexSet::default(),
             marks: Vec::new(),
         }
     }
@@ -169,22 +170,27 @@ impl Subgraph {
         (self.vertices[vertex as usize].edges.clone()).map(|edge| (edge, self.edges[edge as usize]))
     }
 
-    /// Returns the vertex of the undecided `state`, whose `slot` has `facts`.
+    /// Returns the vertex of the undecided `state`. The `slot` of its representative, which has `fingerprint`, has `facts`.
     #[inline]
     pub fn find_or_insert_vertex(
         &mut self,
         (slot, facts): (usize, Facts),
         fingerprint: Fingerprint,
-        state: &[u64],
+        (state, is_representative): (&[u64], bool),
     ) -> u32 {
-        let key = match facts {
-            AMBIGUOUS => FIRST_AMBIGUOUS_KEY + self.ambiguous_states.insert_full(state.into()).0,
-            _ => slot,
-        };
+        let (mut key, has_slot) = (slot, facts != AMBIGUOUS);
+        if !(has_slot && is_representative) {
+            key = FIRST_HASHED_KEY | FxBuildHasher.hash_one(state) as usize;
+            // After a removal this may miss the state. A second vertex has the same paths as the first.
+            while (self.vertices_by_key.get(&key)).is_some_and(|&it| self.get_state(it) != state) {
+                key = FIRST_HASHED_KEY | key.wrapping_add(1);
+            }
+        }
         *self.vertices_by_key.entry(key).or_insert_with(|| {
             self.states.extend_from_slice(state);
             self.vertices.push(Vertex {
                 key,
+                slot: if has_slot { slot } else { NO_SLOT },
                 fingerprint,
                 facts: 0,
                 inheritable_facts: 0,

@@ -26,7 +26,9 @@ struct Step {
     source: u32,
     /// The index of its successor in the evaluator.
     successor: u32,
+    /// That of the successor's representative.
     fingerprint: Fingerprint,
+    is_representative: bool,
 }
 
 /// A step to an undecided state.
@@ -119,7 +121,7 @@ impl<'a, S: NodeSpace> Task<'a, S> {
                     let vertex = (self.decider.subgraph).find_or_insert_vertex(
                         (slot, facts),
                         fingerprint,
-                        state,
+                        (state, true),
                     );
                     self.pending_vertices.push(vertex);
                 }
@@ -274,20 +276,37 @@ impl<'a, S: NodeSpace> Task<'a, S> {
         if batch.is_empty() {
             return Ok(());
         }
+        // A cycle of orbits does not tell which rule instances it takes.
+        let keeps_concrete_states = match shared.problem.planted_fault {
+            #[cfg(feature = "planted-faults")]
+            Some(crate::PlantedFault::FollowOrbits) => false,
+            _ => shared.problem.canonicalizer.is_some() && !shared.pass.queries.is_empty(),
+        };
+        let mut representative = vec![0; self.round.word_count];
         counts.expanded_count += batch.len() as u64;
         evaluator.visit_steps(&self.states, |step| {
             let vertex = batch[step.source] as usize;
             let classes = &mut subgraph.step_classes[vertex * label_length..][..label_length];
             (classes.iter_mut().zip(step.label.0)).for_each(|(word, other)| *word |= other);
             if subgraph.vertices[vertex].inheritable_facts != 0 {
-                shared.problem.canonicalize_state(step.successor);
-                let fingerprint = Fingerprint::new(step.successor);
+                let (fingerprint, is_representative) = if keeps_concrete_states {
+                    representative.copy_from_slice(step.successor);
+                    shared.problem.canonicalize_state(&mut representative);
+                    (
+                        Fingerprint::new(&representative),
+                        representative == step.successor,
+                    )
+                } else {
+                    shared.problem.canonicalize_state(step.successor);
+                    (Fingerprint::new(step.successor), true)
+                };
                 shared.table.prefetch_slot(fingerprint);
                 step.label.0.iter().for_each(|&word| labels.push(word));
                 steps.push(Step {
                     source: step.source as u32,
                     successor: step.index as u32,
                     fingerprint,
+                    is_representative,
                 });
             }
         })?;
@@ -372,7 +391,11 @@ impl<'a, S: NodeSpace> Task<'a, S> {
             let step = &self.steps[index as usize];
             let successor =
                 &evaluator.get_successors()[step.successor as usize * word_count..][..word_count];
-            let target = subgraph.find_or_insert_vertex((slot, facts), step.fingerprint, successor);
+            let target = subgraph.find_or_insert_vertex(
+                (slot, facts),
+                step.fingerprint,
+                (successor, step.is_representative),
+            );
             // A vertex that was pending moves up, because its new predecessor waits for it.
             if !subgraph.vertices[target as usize].is_expanded {
                 self.pending_vertices.push(target);

@@ -71,3 +71,25 @@ and a successor that the table lacks is an internal error.
 `crates/liveness/tests/reference` compares random Murphi models with the reference checker, and random graphs with a reference of their own. The graphs have step predicates, constraints given by predicates, up to 60 queries, and labels of two words. Each runs in random epochs of 1 to 4 members,
 which end in the middle of a round and keep some tables. The result, with its lasso, must equal that of tags of 5 bits, and that without pruning. 300 graphs had 12,460 components of several states, 73,245 postponed states, 9,364 ambiguous ones, 107 overflows, 114 resumed passes and 99 copied tables.
 Four planted bugs are each noticed within 300 seeds: deciding a component that reaches an unexpanded state, dropping a component instead of its due states, no propagation within a component, and facts in an ambiguous slot.
+
+## Symmetry
+
+A cycle of orbits does not tell which instances it takes, so a flat search with symmetry was always repeated without it. But if every permutation fixes a query, the states of an orbit have the same facts, because the fairness constraints
+are closed under permutation. So a task follows *concrete* successors, and uses the canonical form only to find their slot. The argument above then holds on the concrete graph, in which deciding a state decides its orbit. No permutation is stored on an edge.
+
+A violation still needs the second search for its lasso, and so does a query in a ruleset over a permuted scalarset, whose bits a permutation would exchange. TLA+ keeps its second search, since its `SYMMETRY` is an assumption.
+
+Of 100 random models with interchangeable processes, 53 were verified in the first search. The planted bug follows representatives instead. **The first generator did not notice it in 2,000 seeds**: if each process cycles by itself, a cycle of orbits
+has the steps of all of them. It takes a token that the processes pass around, which always lies with the first process of a representative, so that this one seems to be starved. The generator now has one.
+
+## Stored edges
+
+One component with most of the states overflows the pruning, so the stored graph had to become faster too. Eight fair counters modulo 7 (5.8 million states, 0.8 CPU seconds for safety) took 48 s and 122 bytes a state. Over half of that resolved the label of each edge again in each sweep.
+Now an operation resolves all labels once, works on words of 64 nodes, and finds predicates in bits that the block keeps. Edges have the least width of their block. An obligation that has removed states gets its next turn sooner, since it has often removed one link of a chain.
+Together that gave 17 s and 72 bytes in a development build; I did not measure the parts. That is still 20 times the search, whose states cost only 0.14 µs here.
+
+## What failed
+
+- **A starved stack.** The roots of a new block were pushed on top of the last pending states of the previous one. On a chain those few states kept the whole task undecided, until it overflowed. A test that counts work found it. Now they stay on top.
+- **Draining at any round.** A new epoch loses stored edges, and a busy cluster could have restarted a long fixpoint for ever. So a run stops only during a pass, and before it links.
+- **A violation in a prefix of the search** is not built. A lasso must not depend on the space or on when the check runs, so it could only be an early violation, as those of the random walks are.

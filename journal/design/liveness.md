@@ -83,7 +83,9 @@ when they are created. A state that no query leaves gets no edges. With 0, 2, 3 
 
 ## Limits
 
-- A flat graph keeps 12 bytes a state in memory, and a path search 8 more. A spilled graph uses only sweeps.
+These are the limits of stored edges. The flat space now [needs them](liveness-pruning.md) only for some properties.
+
+- A flat graph keeps 12 bytes a state in memory, and a path search 8 more.
 - A flat graph on several members still needs a round per operation and per change of member along a path.
 - Learned relations have no cycle classes, so their fixpoint follows every step. `wave-large` with liveness took 39 s against 9 s for safety.
 - A lost member takes its part of the running property's fixpoint with it, so that property is repeated, even if only its lasso

@@ -178,10 +178,10 @@ fn take_load_task<S: StateSpace>(
 ) -> RoundResult<Option<Vec<(u32, ChunkSlice)>>> {
     let (mut task, mut entry_count) = (Vec::new(), 0);
     while entry_count < task_length
-        && let Some((level, chunk)) = stream.take_chunk()?
+        && let Some((level, chunks)) = stream.take_block_chunks()?
     {
-        entry_count += chunk.range.len();
-        task.push((level, chunk));
+        entry_count += chunks.iter().map(|it| it.range.len()).sum::<usize>();
+        task.extend(chunks.into_iter().map(|chunk| (level, chunk)));
     }
     Ok((!task.is_empty()).then_some(task))
 }

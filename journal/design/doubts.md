@@ -101,6 +101,15 @@ Three rules keep spurious doubts away, each with a test: `Init`, messages, and f
 
 The random test has 150 specifications with both reductions. Each has the verdict of its unreduced search, and each hidden violation has a doubt. Twelve hide one, and the test fails if the analysis of views ignores the guards.
 
+Four large public specifications end in doubt. One doubt was spurious:
+
+| Specification | Line | Finding |
+|---|---|---|
+| etcd | `FoldBag` that adds the messages of one sender to a bag | Spurious. A fold is now accepted if each item applies one commutative step or none, by a condition that ignores the accumulator. Adding to a bag is such a step: it fails on a count in every order or in none, and strict mode watches its keys. |
+| Neon | `CHOOSE` of an acceptor with the greatest vote | Real. The step then reads the term of that acceptor, and TLC misses [103 orbits](tla-lowering.md). |
+| BookKeeper | `CHOOSE` of an ensemble | Real. Bookies that qualify alike may differ in their entries, and the choice becomes part of the state. |
+| Kafka | The view hides `aux_ctrs` | Real. Guards compare those counters with their limits, so the first state of a view may have used up a fault that a dropped one still has. |
+
 ## What an independent test found
 
 A remark had been advice, so nothing had tested that none is lost. Once it decides a verdict, each gap is a false "verified":

@@ -240,6 +240,50 @@ Safe == FoldSet(LAMBDA n, m : {step}, 0, Nodes) < 99"
 }
 
 #[test]
+fn a_fold_that_skips_items_or_fills_a_bag_is_no_doubt() {
+    let (set, bag) = (
+        "FoldSet(LAMBDA n, m : STEP, BASE, Nodes)",
+        "FoldBag(LAMBDA m, n : STEP, BASE, weight)",
+    );
+    for (fold, step, base, has_doubt) in [
+        (set, "IF n = owner THEN m + weight[n] ELSE m", "0", false),
+        (set, r"IF n = owner THEN m ELSE {n} \cup m", "{}", false),
+        (set, "IF n = owner THEN m + 1 ELSE m + 2", "0", false),
+        (set, "SetToBag({n}) (+) m", "EmptyBag", false),
+        (
+            bag,
+            "IF n = owner THEN BagAdd(m, n) ELSE m",
+            "EmptyBag",
+            false,
+        ),
+        (bag, "m + weight[n]", "0", false),
+        (set, "IF n = owner THEN m + 1 ELSE m * 2", "0", true),
+        (set, "IF m = 0 THEN m + weight[n] ELSE m", "0", true),
+        (set, "m (-) SetToBag({n})", "EmptyBag", true),
+        (
+            bag,
+            "BagAdd(m, weight[n] + BagCardinality(m))",
+            "EmptyBag",
+            true,
+        ),
+        (bag, "2 * m + weight[n]", "0", true),
+    ] {
+        let fold = fold.replace("STEP", step).replace("BASE", base);
+        let body = format!(
+            r"INSTANCE FiniteSetsExt INSTANCE Bags INSTANCE BagsExt CONSTANT Nodes VARIABLES owner, ticks
+Swaps == Permutations(Nodes)  View == <<owner, 0>>
+Init == owner \in Nodes /\ ticks = 0  Next == owner' \in Nodes /\ ticks' = ticks + 1
+weight == [n \in Nodes |-> IF n = owner THEN 2 ELSE 1]
+Safe == {{{fold}}} # {{}}"
+        );
+        let config =
+            "INIT Init NEXT Next INVARIANT Safe SYMMETRY Swaps VIEW View CONSTANT Nodes = {a, z}";
+        let result = check_main(&create_sandbox(&body, config), "--allow symmetry", 0);
+        assert_eq!(result["doubts"].is_array(), has_doubt, "{step}");
+    }
+}
+
+#[test]
 fn a_quantified_property_is_a_doubt_only_over_an_asymmetric_set() {
     for (set, has_doubt) in [("Nodes", false), (r"{CHOOSE node \in Nodes : TRUE}", true)] {
         let body = format!(r"TRUE  Always == \A node \in {set} : [](owner = node \/ owner # node)");
@@ -417,6 +461,7 @@ fn an_error_on_an_element_that_a_fold_skips_is_found() {
         (r"r \/ Inverse(n) = 1", "FALSE"),
         (r"r /\ Inverse(n) = 0", "TRUE"),
         (r"r \cap {Mixed[n]}", "{2}"),
+        (r"IF n \in Nodes THEN r \/ Inverse(n) = 1 ELSE r", "FALSE"),
     ] {
         let formula = format!(
             r"LET E == INSTANCE FiniteSetsExt IN {{E!FoldSet(LAMBDA n, r : {step}, {base}, members)}} # {{}}"

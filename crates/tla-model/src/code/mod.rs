@@ -114,6 +114,8 @@ pub enum BagOperator {
     Sum,
     Difference,
     Cardinality,
+    /// `BagAdd` of the module `BagsExt`, which has no shortcut.
+    Insertion,
 }
 
 pub struct Update {

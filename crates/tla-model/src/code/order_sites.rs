@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use fleetcheck_tla::{Builtin, Expr, Span};
 
 use super::nodes::{create_constant, list_operands};
-use super::{Code, NodeKind, Register};
+use super::{BagOperator, Code, NodeKind, Register};
 use crate::fault::grow_stack;
 use crate::value::Store;
 
@@ -65,20 +65,63 @@ pub fn get_site_register(store: &Store, operand: &Code) -> Register {
     }
 }
 
+/// How the operator of a fold changes its accumulator, by a value that does not depend on that.
+#[derive(Clone, Copy, PartialEq)]
+pub enum FoldStep {
+    Identity,
+    /// A commutative and associative operator.
+    Builtin(Builtin),
+    /// It adds to the counts of a bag.
+    BagSum,
+}
+
+fn is_register(code: &Code, register: Register) -> bool {
+    matches!(remove_scopes(code).kind, NodeKind::Local(it) if it == register)
+}
+
+/// Returns the step that `body` applies to `accumulator` any number of times, which does not depend on that.
+pub fn find_fold_step(body: &Code, accumulator: Register) -> Option<FoldStep> {
+    use Builtin::*;
+    let is_independent = |code| !may_read_register(code, accumulator);
+    let is_step = |left, right| is_register(left, accumulator) && is_independent(right);
+    let find_step = |code, register| grow_stack(|| find_fold_step(code, register));
+    match &remove_scopes(body).kind {
+        _ if is_register(body, accumulator) => Some(FoldStep::Identity),
+        NodeKind::Builtin(
+            builtin @ (Add | Multiply | Union | Intersection | And | Or),
+            operands,
+        ) if let [left, right] = &operands[..] => {
+            (is_step(left, right) || is_step(right, left)).then_some(FoldStep::Builtin(*builtin))
+        }
+        NodeKind::Bag(operator @ (BagOperator::Sum | BagOperator::Insertion), operands) => {
+            let is_swapped = *operator == BagOperator::Sum && is_step(&operands[1], &operands[0]);
+            (is_step(&operands[0], &operands[1]) || is_swapped).then_some(FoldStep::BagSum)
+        }
+        NodeKind::Builtin(If, operands) if is_independent(&operands[0]) => {
+            match [1, 2].map(|index| find_step(&operands[index], accumulator)) {
+                [Some(FoldStep::Identity), step] | [step, Some(FoldStep::Identity)] => step,
+                [then, other] => then.filter(|_| then == other),
+            }
+        }
+        // `FoldBag` repeats one step for each copy.
+        NodeKind::HigherOrder(FoldLeft, registers, inner, operands)
+            if is_step(&operands[0], &operands[1])
+                && is_independent(inner)
+                && !may_read_register(inner, registers[1]) =>
+        {
+            find_step(inner, registers[0])
+        }
+        _ => None,
+    }
+}
+
 /// Whether a fold with the operator `body` has the same result for every order of its items: it ignores
-/// `item`, or combines `accumulator` with another value by a commutative and associative operator.
+/// `item`, has a [`FoldStep`], or selects an extremum.
 pub fn is_commutative_fold(body: &Code, accumulator: Register, item: Register) -> bool {
     use Builtin::*;
-    let is_accumulator =
-        |code| matches!(remove_scopes(code).kind, NodeKind::Local(it) if it == accumulator);
+    let is_accumulator = |code| is_register(code, accumulator);
     match &remove_scopes(body).kind {
-        NodeKind::Builtin(Add | Multiply | Union | Intersection | And | Or, operands)
-            if let [left, right] = &operands[..]
-                && (is_accumulator(left) && !may_read_register(right, accumulator)
-                    || is_accumulator(right) && !may_read_register(left, accumulator)) =>
-        {
-            true
-        }
+        _ if find_fold_step(body, accumulator).is_some() => true,
         // A maximum or a minimum returns one of the two integers that it compares.
         NodeKind::Builtin(If, operands)
             if let NodeKind::Builtin(Less | LessEqual | Greater | GreaterEqual, compared) =

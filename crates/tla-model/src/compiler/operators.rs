@@ -167,6 +167,7 @@ fn find_bag_operator(compiler: &Compiler, body: &Expr) -> Option<BagOperator> {
     match prefix.trim_end().rsplit('\n').next()? {
         "A (+) B ==" => Some(BagOperator::Sum),
         "A (-) B ==" => Some(BagOperator::Difference),
+        "BagAdd(B, x) ==" => Some(BagOperator::Insertion),
         "BagCardinality(B) ==" => Some(BagOperator::Cardinality),
         _ => None,
     }

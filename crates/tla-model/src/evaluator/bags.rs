@@ -43,6 +43,7 @@ pub(super) fn evaluate_operator(
     operands: &[Code],
 ) -> Fallible<Value> {
     let shortcut = |evaluator: &mut Evaluator| {
+        require(operator != BagOperator::Insertion)?;
         let mut left = evaluator.evaluate_lazily(&operands[0])?;
         if operator == BagOperator::Cardinality {
             let size = bags::measure_bag(&mut evaluator.reader, left, true)?;

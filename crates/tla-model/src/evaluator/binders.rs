@@ -15,7 +15,7 @@ use super::filters::{filter_lazily, map_lazily};
 use super::speculation::Optimization;
 use super::validation::{evaluate_validated, validate_bounds};
 use crate::code::nodes::remove_caches;
-use crate::code::order_sites::remove_scopes;
+use crate::code::order_sites::{FoldStep, find_fold_step};
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, MAX_SET_SIZE};
 use crate::lazy::bags::find_unread_keys;
@@ -476,7 +476,7 @@ pub(super) fn apply_operator(
     }
 }
 
-/// Folds the sorted elements `items` of a set by `apply`, whose outermost builtin is `operator`. Records an
+/// Folds the sorted elements `items` of a set by `apply`, whose step is `operator`. Records an
 /// asymmetry if that may fail in another order.
 fn watch_fold(
     evaluator: &mut Evaluator,
@@ -529,8 +529,9 @@ pub(super) fn evaluate_higher_order(
             remove_caches(&operands[1]).kind,
             NodeKind::Builtin(Builtin::SetToSeq, _)
         );
-    let watched_operator = match remove_scopes(body).kind {
-        NodeKind::Builtin(operator, _) if is_set_fold && evaluator.is_strict() => Some(operator),
+    let step = (is_set_fold && evaluator.is_strict()).then(|| find_fold_step(body, registers[0]));
+    let watched_operator = match step {
+        Some(Some(FoldStep::Builtin(operator))) => Some(operator),
         _ => None,
     };
     let mut base = Value::NONE;

@@ -135,6 +135,11 @@ impl TreeLearner {
         )
     }
 
+    /// Hints and exploration must leave room for the states that the search needs.
+    fn has_room_for_speculation(&self) -> bool {
+        2 * self.runner.get_forest().count_bytes() <= self.get_forest_byte_limit()
+    }
+
     /// Records that the tree of `task` grows on the loaded state.
     fn record_growth(&mut self, task: usize) {
         let reader = &self.runner.evaluator.reader;
@@ -350,6 +355,7 @@ impl Learner for TreeLearner {
         let (mut state, mut quiet_count) = (Vec::new(), 0);
         while quiet_count < QUIET_STATE_COUNT
             && self.count_work() < work_limit
+            && self.has_room_for_speculation()
             && self.frontier.pop_states(1, &mut state) > 0
         {
             quiet_count = if self.explore_state(&state, false)? {
@@ -371,8 +377,7 @@ impl Learner for TreeLearner {
             if self.speculate_on_state(state).is_err() || self.runner.evaluator.was_stopped {
                 return self.discard_trees();
             }
-            // Stale states must leave room for the real ones.
-            if 2 * self.runner.get_forest().count_bytes() > FOREST_BYTE_LIMITS.0 {
+            if !self.has_room_for_speculation() {
                 return;
             }
         }

@@ -59,3 +59,18 @@ compares every row with a map, and catches two planted faults: an omitted compar
 On 32 cores, Neon `t4_l4` fell from 3.5 million states a second to 0.9 when it changed its codec at 120 million states, with 6 to 15 cores busy. A shard converts or grows its
 visited set under its lock. Every other thread soon had four buffers for it and waited, so the shards were converted nearly one after another. A thread now defers up to 16 MiB of
 successors for busy shards, and meanwhile converts another shard.
+
+With 256 shards, a buffer held only 10 to 32 long entries, too few for their cache misses to overlap. It now holds 128 if the memory allows. With 32 threads on 4 loaded cores, both builds at once, Kafka
+went from 13.6 to 11.7 processor seconds, and the commit protocol to depth 16 from 20.9 to 18.0. That costs 4 to 5 MiB for each thread.
+
+Four runs for each thread made a bucket of Kafka's short levels unpack two entries at a time, which took 6% of the search. There is now one run for each thread; that gain was not measured.
+
+## Showing a violation sooner
+
+A state is checked when it is expanded, so a violation shows about one level later than in TLC, which checks each successor. On CCF with 7 entries of history, the violating state is generated after about 1.6 s, and
+named after 5 to 7 s of 14 (one thread, under load). Neither remedy was built:
+
+- Checking a state when it is inserted decodes it twice, by estimate 5% to 8% of every search that has no violation.
+- Checking successors for 3% of the time needs an evaluator of its own, so that the doubts of a result do not depend on the clock. It would check about 8,000 of that level's 557,000 states, and the first violating one is the 55,000th.
+
+Random walks found this violation after 0.3, 1.2 and 2.3 s, but beside a search they get a twentieth of the time.

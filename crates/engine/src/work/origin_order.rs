@@ -15,7 +15,8 @@ use crate::store::memory::MemoryAccount;
 
 /// A run or a bucket is sorted within the processor's cache.
 const MAX_SORTED_WORDS: usize = 1 << 18;
-const RUNS_PER_THREAD: usize = 4;
+/// Every bucket unpacks a range of every run, and each of those has a fixed cost.
+const MIN_RUN_LENGTH: usize = 2048;
 const BUCKETS_PER_THREAD: usize = 16;
 const MIN_BUCKET_LENGTH: usize = 256;
 const SAMPLES_PER_BUCKET: usize = 64;
@@ -80,14 +81,14 @@ fn select_boundaries<'a>(
     bucket_length: usize,
 ) -> Vec<u64> {
     let (stride, mut random) = (
-        bucket_length / SAMPLES_PER_BUCKET,
+        bucket_length.div_ceil(SAMPLES_PER_BUCKET),
         fastrand::Rng::with_seed(0),
     );
     // With equal offsets, the samples of all runs would be the same few quantiles.
     let samples = parents.flat_map(|it| it.iter().skip(random.usize(..stride)).step_by(stride));
     let mut samples = Vec::from_iter(samples.copied());
     samples.sort_unstable();
-    let boundaries = samples.into_iter().step_by(SAMPLES_PER_BUCKET);
+    let boundaries = samples.into_iter().step_by(bucket_length / stride);
     boundaries.skip(1).collect()
 }
 
@@ -99,10 +100,13 @@ impl OrderedEntries {
         );
         let entry_count: usize = chunks.iter().map(|chunk| chunk.range.len()).sum();
         let thread_count = round.threads.pool.get_thread_count();
-        let [run_length, bucket_length] = [RUNS_PER_THREAD, BUCKETS_PER_THREAD].map(|count| {
-            let length = (entry_count / (count * thread_count)).min(get_max_run_length(space));
-            length.max(MIN_BUCKET_LENGTH)
-        });
+        let divide_entries = |count: usize, min_length: usize| {
+            (entry_count / count)
+                .max(min_length)
+                .min(get_max_run_length(space))
+        };
+        let run_length = divide_entries(thread_count, MIN_RUN_LENGTH);
+        let bucket_length = divide_entries(BUCKETS_PER_THREAD * thread_count, MIN_BUCKET_LENGTH);
         let sorted_runs =
             round.run_slices(&group_chunks(chunks, run_length), |state, chunks, _| {
                 let (mut entries, mut buffer) = (Vec::new(), Vec::new());

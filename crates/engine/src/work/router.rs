@@ -21,7 +21,9 @@ use crate::{Hook, Outbox};
 /// The words in one thread's buffers for local shards, and the bounds on each buffer.
 const LOCAL_WORDS: usize = 1 << 16;
 const LOCAL_FLUSH_WORDS: (usize, usize) = (256, 4096);
-/// Likewise for other members.
+/// If the memory allows, a buffer of long entries has this many, so that their lookups overlap and share one lock.
+const MIN_LOCAL_FLUSH_COUNT: usize = 128;
+/// The words in one thread's buffers for other members, and the bounds on each buffer.
 const REMOTE_WORDS: usize = 1 << 18;
 const REMOTE_FLUSH_WORDS: (usize, usize) = (4096, 1 << 15);
 /// A thread waits for a busy shard only once its full buffers have this many words, or have used up their share of the
@@ -154,7 +156,7 @@ impl MessageRouter {
         let table = &destinations.table;
         let entry_length = destinations.space.get_entry_length();
         let member_count = table.member_count.max(1);
-        let [local_length, mut remote_length] = [
+        let [mut local_length, mut remote_length] = [
             (LOCAL_WORDS / table.owned_count.max(1), LOCAL_FLUSH_WORDS),
             (REMOTE_WORDS / member_count, REMOTE_FLUSH_WORDS),
         ]
@@ -163,6 +165,8 @@ impl MessageRouter {
         let cache_bytes = destinations.budget.get_thread_cache_limit();
         let max_words = memory_shares::MESSAGE_BUFFERS.compute_bytes(cache_bytes) as usize / 8;
         self.max_deferred_words = (max_words / 2).min(MAX_DEFERRED_WORDS);
+        let affordable_count = self.max_deferred_words / (entry_length * table.owned_count.max(1));
+        local_length = local_length.max(entry_length * affordable_count.min(MIN_LOCAL_FLUSH_COUNT));
         if let (Some(length), false) = (destinations.space.get_message_length(), table.is_all_local)
         {
             // Messages can be longer than entries, and their buffers grow with that.

@@ -32,6 +32,8 @@ Old dictionaries stay in memory. On 32 cores the keys ended up longer than 192 b
 An existing dictionary was charged for the size that it would have at the next choice, but a candidate for its present size, as estimated from 3,000 states of which few values recur. Now the estimates are calibrated to the extrapolated size of
 the largest dictionary. A candidate whose values recur less often than its values is charged more in proportion. An existing dictionary also no longer pays again, from the free memory, for the entries that it has.
 
+Afterwards, a run with the same limit on 4 threads kept its second codec up to 171 million states, in 7.6 GiB. Its layout had changed too, and neither this fix nor those of the previous section have run on 32 cores.
+
 A test with uniform values did not reproduce this, since the estimator already distrusts a sample without repeats. It takes a few frequent values and many rare ones.
 
 ## Pieces of a lone member

@@ -1,6 +1,6 @@
 //! Decides at each commit which shards should move, and how many of them now. See `journal/design/copies.md`.
 
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use fleetcheck_model::memory_shares;
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,7 @@ use super::forecast::estimate_growth;
 use super::load::Effort;
 use super::merge::Merge;
 use super::position::WHOLE;
+use super::report::MemberInventory;
 use super::step::LevelStep;
 use crate::Tuning;
 
@@ -238,7 +239,7 @@ impl Search {
 
     /// Gives the members without shards their targets at the start of an epoch, so that the first commit can
     /// move some. No size is known yet.
-    pub(super) fn plan_first_moves(&mut self) {
+    pub(super) fn plan_first_moves(&mut self, members: &[MemberInventory]) {
         let shards = &self.map.shards;
         let sizes = shards
             .iter()
@@ -248,7 +249,13 @@ impl Search {
             loads.deficits[it.owner as usize] = loads.deficits[it.owner as usize].min(0.0)
         });
         if self.is_planning_moves() {
-            let targets = select_targets(self, &loads, &Vec::from_iter(0..shards.len()));
+            // The shards that have just been restored need not be loaded twice.
+            let chains = members.iter().flat_map(|member| &member.chains);
+            let warm =
+                BTreeSet::from_iter(chains.filter(|it| it.is_warm).map(|it| it.id.range.start));
+            let mut order = Vec::from_iter(0..shards.len());
+            order.sort_by_key(|&shard| warm.contains(&shards[shard].range.start));
+            let targets = select_targets(self, &loads, &order);
             self.moves.set_targets(targets);
         }
     }
@@ -354,11 +361,14 @@ impl Search {
             }
             piece_nanos *= f64::from(WHOLE) / f64::from((previous.to - previous.from).max(1));
         }
+        // A shard must be warm when its level closes.
+        if previous.to < WHOLE {
+            piece_nanos *= WARMING_PIECE_COUNT;
+        }
         let idle_shares =
             (loads.deficits.iter().zip(&loads.shares)).map(|(deficit, share)| deficit / share);
-        let mut budgets = Vec::from_iter(
-            idle_shares.map(|share| (share + MIN_IDLE_SHARE) * WARMING_PIECE_COUNT * piece_nanos),
-        );
+        let mut budgets =
+            Vec::from_iter(idle_shares.map(|share| (share + MIN_IDLE_SHARE) * piece_nanos));
         let compute_cost = |shard: usize, member: usize| {
             shards[shard].entry_count as f64 * nanos_per_entry / thread_counts[member]
         };

@@ -243,6 +243,7 @@ mod tests {
                     id: id.clone(),
                     position: Position::from_level_count(level_count),
                     is_owner: member == shard.owner,
+                    is_warm: false,
                 });
             }
         }

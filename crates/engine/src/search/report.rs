@@ -172,6 +172,8 @@ pub struct ChainInventory {
     pub position: Position,
     /// The member has the shard in memory. Otherwise it has only files.
     pub is_owner: bool,
+    /// It also has a visited set of all its states.
+    pub is_warm: bool,
 }
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {

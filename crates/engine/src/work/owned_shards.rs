@@ -64,15 +64,17 @@ impl<S: StateSpace> OwnedShards<S> {
     /// Lists the owned shards, and the other chains of the member.
     pub fn list_chains(&self) -> Vec<ChainInventory> {
         let held = self.storage.chains.list_positions().into_iter();
-        let mut chains = HashMap::from_iter(held.map(|(id, position)| (id, (position, false))));
+        let mut chains = HashMap::from_iter(held.map(|(id, position)| (id, (position, None))));
         for shard in &self.owned {
-            let position = shard.states.lock().get_position();
-            chains.insert(self.create_chain_id(&shard.range), (position, true));
+            let states = shard.states.lock();
+            let description = (states.get_position(), Some(states.is_warm()));
+            chains.insert(self.create_chain_id(&shard.range), description);
         }
-        let create_inventory = |(id, (position, is_owner))| ChainInventory {
+        let create_inventory = |(id, (position, is_warm)): (_, (_, Option<bool>))| ChainInventory {
             id,
             position,
-            is_owner,
+            is_owner: is_warm.is_some(),
+            is_warm: is_warm == Some(true),
         };
         chains.into_iter().map(create_inventory).collect()
     }

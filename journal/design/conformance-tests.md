@@ -22,6 +22,8 @@ The first sketch stored the expected state with each step. Then an implementatio
 set of states that explain the replies so far, as `validate` does, and with its matching of values. A step that the model refuses is sent only if a guard's mutant takes it, and is otherwise dropped.
 So shrinking only deletes steps, and a saved divergence or a counterexample's schedule is just a list of names and parameters.
 
+A mutant without `queue # <<>>` fails at `Head(queue)`, and at first such a step was never tried. An independent test found that. A failure now counts like an effect.
+
 ## Bounds
 
 `crash_count < CRASH_LIMIT` refuses a step that every correct implementation takes.

@@ -87,11 +87,17 @@ pub struct Step {
     /// `None` if the step fails, or a constraint discards it.
     pub successor: Option<State>,
     pub is_stuttering: bool,
+    pub has_failed: bool,
 }
 
 impl Step {
     pub(crate) fn changes_state(&self) -> bool {
         self.successor.is_some() && !self.is_stuttering
+    }
+
+    /// Whether the guards have let it pass to an effect, or to a partial operation such as `Head(<<>>)`.
+    pub(crate) fn has_effect(&self) -> bool {
+        self.changes_state() || self.has_failed
     }
 
     pub(crate) fn has_same_instance(&self, other: &Self) -> bool {
@@ -114,6 +120,7 @@ fn fire_rules<I: Interpreter>(
             arguments, effect, ..
         } in interpreter.fire_declaration(rule, &[], state)
         {
+            let has_failed = matches!(effect, Effect::Failed(_));
             let next = match effect {
                 Effect::Disabled => continue,
                 Effect::Failed(error) if error.is_limit => return None,
@@ -130,6 +137,7 @@ fn fire_rules<I: Interpreter>(
                     arguments,
                     successor,
                     is_stuttering,
+                    has_failed,
                 },
                 next,
             ));

@@ -37,6 +37,7 @@ pub enum DoubtName {
     UnchangedConflict,
     PartialObject,
     EarlyExit,
+    Possibility,
 }
 
 impl DoubtName {
@@ -53,6 +54,7 @@ impl DoubtName {
             Self::ConstrainedLiveness => "the constraints hide no liveness violation",
             Self::MissingKey => "an EXCEPT outside the domain is meant to change nothing",
             Self::EarlyExit => "the states that TLCSet(\"exit\") has left unexplored do not matter",
+            Self::Possibility => "the predicates of _POSSIBLE are possible",
             Self::PartialObject => "an object of the log omits keys on purpose",
             Self::UnchangedConflict => {
                 "an UNCHANGED of a changed variable is meant to exclude the step"

@@ -143,6 +143,11 @@ pub trait SourceModel: Send + Sync {
         ))
     }
 
+    /// Decides the covers that the search does not check.
+    fn decide_possibilities(&self, _stop: &CancellationToken) -> Vec<Possibility> {
+        Vec::new()
+    }
+
     /// Whether the model has a condition on the counts of a complete search in level order.
     fn has_postcondition(&self) -> bool {
         !self.list_postconditions().is_empty()
@@ -355,4 +360,11 @@ pub struct SequentialOutcome {
     pub reached_max_depth: bool,
     pub doubts: Vec<crate::Doubt>,
     pub printed_lines: Vec<String>,
+}
+
+pub struct Possibility {
+    pub declaration: crate::Declaration,
+    pub is_hit: bool,
+    /// Present if it is not hit, but may be possible.
+    pub doubt: Option<crate::Doubt>,
 }

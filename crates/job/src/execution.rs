@@ -123,6 +123,7 @@ impl Execution {
         } else if result.verdict == Verdict::Verified {
             result = self.job.settle_doubts(result)?;
         }
+        self.job.check_possibilities(&mut result)?;
         result.apply_doubts();
         Ok(result)
     }

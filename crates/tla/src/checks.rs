@@ -140,6 +140,7 @@ pub fn apply_config(
         symmetry_span,
         witness,
         postconditions: get_list(&config.postconditions, Level::Constant)?,
+        possibilities: get_list(&config.possibilities, Level::Action)?,
         view: get_optional(&config.view, Level::State)?,
         alias: get_optional(&config.alias, Level::Action)?,
         check_deadlock: config.check_deadlock.unwrap_or(true),

@@ -25,6 +25,7 @@ pub(crate) struct Config {
     pub view: Option<Name>,
     pub alias: Option<Name>,
     pub postconditions: Vec<Name>,
+    pub possibilities: Vec<Name>,
     /// From `--witness`.
     pub witness: Option<Name>,
     /// By its text, each formula of an option that is no name.
@@ -51,6 +52,7 @@ impl Config {
             &self.constraints,
             &self.action_constraints,
             &self.postconditions,
+            &self.possibilities,
         ];
         single
             .into_iter()
@@ -125,6 +127,7 @@ pub(crate) fn parse_config(text: &str, file: u32, symbols: &mut SymbolTable) -> 
             "CONSTRAINT" | "CONSTRAINTS" => config.constraints.extend(names),
             "ACTION_CONSTRAINT" | "ACTION_CONSTRAINTS" => config.action_constraints.extend(names),
             "POSTCONDITION" | "POSTCONDITIONS" => config.postconditions.extend(names),
+            "_POSSIBLE" => config.possibilities.extend(names),
             "CHECK_DEADLOCK" => match names.as_slice() {
                 [value] if matches!(value.text.as_str(), "TRUE" | "FALSE") => {
                     let is_checked = value.text == "TRUE";

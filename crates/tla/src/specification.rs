@@ -57,6 +57,8 @@ pub struct Specification {
     pub alias: Option<Expr>,
     /// Constant formulas that must hold after a complete search; see [`Self::bind_counts`].
     pub postconditions: Vec<Named<Expr>>,
+    /// From `_POSSIBLE`: each must hold in some state or, if it has primes, on some step.
+    pub possibilities: Vec<Named<Expr>>,
     /// The state predicate of `--witness`. Its negation is the last of `invariants`.
     pub witness: Option<Named<Expr>>,
     /// A use of `TLCGet("config").mode`, which has the value of a breadth-first search.

@@ -125,6 +125,11 @@ impl<'a> Counterexample<'a> {
                 "Deadlock reached.".to_owned(),
                 TlcStatus::Deadlock,
             ),
+            (PropertyKind::Cover, ..) => (
+                Code::Postcondition,
+                format!("The _POSSIBLE predicate {property} was never witnessed."),
+                TlcStatus::Assumption,
+            ),
             (PropertyKind::Liveness, ..) => (
                 Code::TemporalProperty,
                 format!("Temporal property {property} was violated.\n"),

@@ -227,18 +227,27 @@ fn a_guard_behind_a_constant_switch_is_no_bound() {
 
 #[test]
 fn a_step_that_the_set_of_a_quantifier_refuses_is_tried() {
-    assert_refusal_is_tried(r"{v \in {1} : v \in ready}");
-    assert_refusal_is_tried("ready");
-    assert_refusal_is_tried(r"{v \in ready : v = 1}");
+    const EFFECT: &str = r"done' = done \cup {u}";
+    assert_refusal_is_tried(r"{v \in {1} : v \in ready}", EFFECT);
+    assert_refusal_is_tried("ready", EFFECT);
+    assert_refusal_is_tried(r"{v \in ready : v = 1}", EFFECT);
 }
 
-fn assert_refusal_is_tried(set: &str) {
+#[test]
+fn a_step_that_would_fail_without_its_guard_is_tried() {
+    assert_refusal_is_tried("{1}", r"ready # {} /\ done' = {CHOOSE it \in ready : TRUE}");
+}
+
+fn assert_refusal_is_tried(set: &str, action: &str) {
     let module = r"VARIABLES ready, done
 Init == ready = {} /\ done = {}
 Prepare(u) == ready' = ready \cup {u} /\ UNCHANGED done
-Commit(u) == done' = done \cup {u} /\ UNCHANGED ready
+Commit(u) == ACTION /\ UNCHANGED ready
 Next == (\E u \in {1} : Prepare(u)) \/ \E u \in SET : Commit(u)";
-    let sandbox = create_sandbox(&module.replace("SET", set), "INIT Init NEXT Next");
+    let sandbox = create_sandbox(
+        &module.replace("SET", set).replace("ACTION", action),
+        "INIT Init NEXT Next",
+    );
     let adapter = r#"while read -r request; do
   refused=false
   case "$request" in

@@ -110,3 +110,29 @@ Next == Acquire \/ Release \/ Fail"#;
     );
     assert_eq!(output.stdout.matches("unbounded").count(), 1);
 }
+
+#[test]
+fn a_possible_predicate_is_hit_or_missed_or_in_doubt() {
+    let module = format!(
+        "{COUNTER}\nIsSix == count = 6\nIsOdd == count = 3\nGrows == count' > count\nIsDeep == count = 180000"
+    );
+    let check = |entries: &str, options: &str, code| {
+        let sandbox = create_sandbox(&module, &format!("{CONFIG} _POSSIBLE {entries}"));
+        sandbox
+            .run_command(&format!("check Main.tla --json {options}"), code)
+            .parse_json()
+    };
+    assert_eq!(
+        check("IsSix Grows", "", 0)["covers_hit"],
+        json!(["IsSix", "Grows"])
+    );
+    let violation = &check("IsSix IsOdd", "--local-cluster 2", 1)["violation"];
+    assert_eq!(
+        [&violation["kind"], &violation["property"]],
+        ["cover", "IsOdd"]
+    );
+    assert_eq!(
+        check("IsDeep", "--const Limit=200000", 3)["doubts"][0]["name"],
+        "possibility"
+    );
+}

@@ -65,7 +65,7 @@ pub(super) fn is_refusal_required(
             .filter(|it| it.role == role && it.rules.contains(&rule));
         mutants.any(|mutant| {
             let steps = mutant.oracle.list_steps(Some(state), &|it| it == rule);
-            (steps.iter().flatten()).any(|it| *it.arguments == *arguments && it.changes_state())
+            (steps.iter().flatten()).any(|it| *it.arguments == *arguments && it.has_effect())
         })
     };
     enables_step(MutantRole::Guard) && !enables_step(MutantRole::Bound)
@@ -161,7 +161,7 @@ impl Generator<'_> {
         });
         let refused = others.iter().filter(|other| {
             mutant.role == MutantRole::Guard
-                && other.changes_state()
+                && other.has_effect()
                 && !steps.iter().any(|it| it.has_same_instance(other))
                 && is_refusal_required(self.mutants, state, other.rule, &other.arguments)
         });

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use fleetcheck_engine::Summary;
 use fleetcheck_frontend::{
     Doubt, DoubtName, Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, MutationList,
-    Oracle, Outline, PrintedText, SequentialOptions, SequentialOutcome, SetLayout, SourceError,
-    SourceModel, Value, Violation,
+    Oracle, Outline, Possibility, PrintedText, SequentialOptions, SequentialOutcome, SetLayout,
+    SourceError, SourceModel, Value, Violation,
 };
 use fleetcheck_model::{CancellationToken, FailureId, Instance, multiply_checksums};
 use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
@@ -115,6 +115,10 @@ impl SourceModel for TlaSource {
         stop: &CancellationToken,
     ) -> Result<SequentialOutcome, SourceError> {
         self.checked.search_sequentially(options, stop)
+    }
+
+    fn decide_possibilities(&self, stop: &CancellationToken) -> Vec<Possibility> {
+        self.checked.decide_possibilities(stop)
     }
 
     fn list_postconditions(&self) -> Vec<&str> {

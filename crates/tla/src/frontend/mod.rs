@@ -8,11 +8,13 @@ mod mutations;
 mod normalization;
 mod oracle;
 mod outline;
+mod possibilities;
 mod printing;
 mod ranges;
 mod refusal;
 mod sequential_search;
 mod values;
+mod walks;
 mod widening;
 
 use std::sync::OnceLock;

@@ -11,6 +11,7 @@ use super::widening::SetWidener;
 use crate::config::parse_config;
 use crate::interpreter::steps::split_formula;
 use crate::limits::grow_stack;
+use crate::rewrite::list_callees;
 use crate::{
     ActionId, Binder, Builtin, Definition, Expr, ExprKind, Level, LocalId, Span, Specification,
     SymbolTable, is_builtin_source,
@@ -86,15 +87,7 @@ fn list_called_spans<'a>(
     specification: &'a Specification,
     formulas: impl IntoIterator<Item = &'a Expr>,
 ) -> HashSet<Span> {
-    let (mut pending, mut ids) = (Vec::from_iter(formulas), HashSet::new());
-    while let Some(node) = pending.pop() {
-        if let ExprKind::Call(id, _) = node.kind
-            && ids.insert(id)
-        {
-            pending.push(&specification.definitions[id].body);
-        }
-        node.visit_children(|child| pending.push(child));
-    }
+    let ids = list_callees(&specification.definitions, formulas);
     ids.iter()
         .map(|&id| specification.definitions[id].span)
         .collect()

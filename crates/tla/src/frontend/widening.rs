@@ -7,11 +7,11 @@ use std::collections::HashMap;
 use fleetcheck_model::CancellationToken;
 use indexmap::IndexSet;
 use itertools::Itertools;
-use rand::prelude::*;
 
+use super::walks::take_walks;
 use crate::interpreter::RecordedSets;
 use crate::limits::grow_stack;
-use crate::{Interpreter, Span, Specification, State, Value};
+use crate::{Interpreter, Span, Specification, Value};
 
 const WALK_COUNT: usize = 24;
 const WALK_LENGTH: usize = 64;
@@ -24,34 +24,6 @@ pub(super) struct SetWidener<'a> {
     samples: RecordedSets,
 }
 
-/// Returns the successor of a random action. An action with many instances is no likelier than one with few.
-fn choose_successor(
-    interpreter: &Interpreter,
-    specification: &Specification,
-    state: &State,
-    random: &mut StdRng,
-) -> Option<State> {
-    let (next, mut steps) = (&specification.behavior.as_ref()?.next, Vec::new());
-    let result = interpreter.visit_successors(next, state, &mut |label, successor| {
-        let mut constraints = specification.constraints.iter();
-        let is_kept = successor != *state
-            && constraints.all(|it| {
-                interpreter.evaluate_predicate(&it.formula, Some(&successor), None) == Ok(true)
-            });
-        steps.extend(is_kept.then_some((label.action, successor)));
-        Ok(())
-    });
-    result.ok()?;
-    let action = steps.iter().map(|it| it.0).unique().choose(random)?;
-    Some(
-        steps
-            .into_iter()
-            .filter(|it| it.0 == action)
-            .choose(random)?
-            .1,
-    )
-}
-
 impl<'a> SetWidener<'a> {
     /// `spans` are those of the sets to sample. The result depends only on them and `specification`.
     pub fn new(
@@ -61,23 +33,12 @@ impl<'a> SetWidener<'a> {
     ) -> Self {
         let interpreter =
             Interpreter::with_cancellation_token(specification, stop.clone()).record_sets(spans);
-        let (random, mut states) = (&mut StdRng::seed_from_u64(0), Vec::new());
-        let mut visited_count = 0;
-        // A check of the model reports its errors. Here they only end a walk.
-        _ = interpreter.visit_initial_states(&mut |state| {
-            visited_count += 1;
-            match states.get_mut(random.random_range(0..visited_count)) {
-                Some(slot) if visited_count > WALK_COUNT => *slot = state,
-                _ => states.extend((visited_count <= WALK_COUNT).then_some(state)),
-            }
-            Ok(())
-        });
-        for start in states.iter().cycle().take(WALK_COUNT) {
-            let walk = std::iter::successors(Some(start.clone()), |state| {
-                choose_successor(&interpreter, specification, state, random)
-            });
-            walk.take(WALK_LENGTH).for_each(drop);
-        }
+        take_walks(
+            &interpreter,
+            specification,
+            [WALK_COUNT, WALK_LENGTH],
+            &mut |_, _| true,
+        );
         Self {
             specification,
             samples: interpreter.take_recorded_sets(),

@@ -108,6 +108,11 @@ fn an_effect_is_repeated_as_in_tlc_or_refused() {
     };
     let repeated = create_module(r"(x >= 0 \/ x >= 1) /\ TLCSet(1, TLCGet(1) + 1) /\ x' = x + 1");
     run_module(&repeated, "POSTCONDITION Post", 0);
+    run_module(
+        &repeated.replace(r"(x >= 0 \/ x >= 1)", r"(\A i \in {1} : x >= 0 \/ x >= i)"),
+        "POSTCONDITION Post",
+        0,
+    );
     let stale = create_module(r"LET old == TLCGet(1) IN TLCSet(1, old + 1) /\ x' = old");
     assert_contains(&run_module(&stale, "", 2), "a second use");
 }
@@ -120,6 +125,7 @@ Early == [](h = 1 => [](h # 2))
 Late == [](h = 1 => [](h # 4))
 Valid == [](h >= 1 => [](h # 0))";
     run_module(module, "VIEW View PROPERTY Early", 1);
+    assert_contains(&run_module(module, "VIEW View", 3), "--allow view");
     for property in ["Late", "Valid"] {
         let output = run_module(module, &format!("VIEW View PROPERTY {property}"), 3);
         assert_contains(&output, "--allow view");

@@ -58,6 +58,8 @@ struct Search<'a> {
     /// By the least image of its view, the first step to each state, and the state's depth.
     states: IndexMap<Value, (Step, usize), FxBuildHasher>,
     expanded_count: usize,
+    /// A successor has differed from its representative in a declared variable.
+    has_hidden_values: bool,
     outcome: SequentialOutcome,
     /// The last step of the trace of `outcome.violation`.
     last_step: Option<Step>,
@@ -164,6 +166,7 @@ impl CheckedSpecification {
             permutations: Vec::new(),
             states: IndexMap::default(),
             expanded_count: 0,
+            has_hidden_values: false,
             outcome: SequentialOutcome::default(),
             last_step: None,
         };
@@ -266,13 +269,10 @@ impl<'a> Search<'a> {
             }
         }
         let mut edges = properties.iter().flat_map(|it| it.edges.iter().flatten());
-        if let Some(view) = specification
-            .view
-            .as_ref()
-            .filter(|_| edges.any(|it| it.0.merged_state.is_some()))
+        if let Some(view) = &specification.view
+            && (self.has_hidden_values || edges.any(|it| it.0.merged_state.is_some()))
         {
-            let message =
-                "the VIEW has merged states, whose behaviours may violate a temporal property";
+            let message = "the VIEW has merged states, which may differ in their effects on registers or in their behaviours";
             self.outcome.doubts.push(specification.create_doubt(
                 DoubtName::View,
                 view.span,
@@ -441,7 +441,9 @@ impl<'a> Search<'a> {
             let state_count = self.states.len();
             let entry = self.states.entry(key);
             (index, is_new) = (Some(entry.index()), entry.index() == state_count);
-            entry.or_insert_with(|| (step.clone(), depth));
+            let (first_step, _) = entry.or_insert_with(|| (step.clone(), depth));
+            let count = state.len() - usize::from(specification.has_level_variable());
+            self.has_hidden_values |= first_step.target[..count] != state[..count];
         }
         if is_new && index.is_some() {
             let level_counts = &mut self.outcome.level_counts;

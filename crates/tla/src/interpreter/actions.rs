@@ -354,7 +354,8 @@ fn solve_universal(
         // A last solution that assigns nothing continues in this loop, so that a guard does not nest.
         let mut has_pending_solution = false;
         let mut resume = |context: &EvaluationContext| {
-            if context.get_assignment_id() == initial.get_assignment_id() {
+            let has_effects = environment.evaluator.specification.has_registers;
+            if !has_effects && context.get_assignment_id() == initial.get_assignment_id() {
                 has_pending_solution = true;
                 return Ok(false);
             }

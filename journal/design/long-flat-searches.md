@@ -45,3 +45,9 @@ A growing level takes about 0.6 times as long as all before it. So a lone member
 
 A table's keys have local codes, its values are effects with local codes, and its inner groups are cells of the thread's trees. So sharing tables needs one store of values and one forest for all threads, with concurrent insertion
 on the evaluator's hottest paths. With the origin order, 8 threads take 1.3 to 1.6 times the processor time of one on searches of 1 to 4 million states, and that is what sharing could gain. In long searches it would save memory, about 5 GiB on 32 threads, and little time.
+
+## What remains
+
+Neon `t3_l3` on one thread took 55 and 60 processor seconds against the release's 88 and 90, in simultaneous runs under load. The later run peaked at 35 bytes a state. The roofline is about 2 µs a state, or 36 s.
+The profile is flat: table lookups and firings take about a third, escapes and dictionaries 13%, the digest 8%, and the growth of the visited set with its page faults 8%.
+A layout with codes for all values of the proposers would remove the second item. A proved symmetry needs no origins, which would save the commit protocol the 7% of its open level; neither was built.

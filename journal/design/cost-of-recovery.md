@@ -36,6 +36,11 @@ A warm shard also writes its deltas in blocks of the full length. The short ones
 The closed levels went through the open level of a visited set that began empty, so each state was packed, unpacked and copied about three times as the set grew. Now the set has its final size, and the states go straight into it.
 The check stays: the states that were *new* to the set must have the count and the checksum of the shard's levels, so a missing, repeated or altered state is an internal error.
 
+**Large shards stayed cold for ever.** A shard became warm only if its visited set fitted an *equal* share of the memory. Shards under an ownership key differ widely, so the large ones were merged from disk in every later level, with 2 of 16 GiB in use. That showed as a first
+piece of 2 to 3 s in each level after a restore, and I first took it for late loading. The share is now in proportion to the shard's states.
+
+A newcomer's first targets also ignored which shards were still cold. So it loaded warm ones while the survivors loaded the restored ones. The inventory now says which are warm.
+
 ## Ranks
 
 Two things lost them. An aborted round dropped the ranks on every survivor, because an early return skipped the statement that put them back. And the lost member's ranks had no copy.
@@ -73,3 +78,34 @@ Every epoch repeated the whole audit, which on sets also counts the orbits and t
 and the audit ends under any rate of faults that lets one shard be audited.
 
 **Soundness.** A result is reused only while the member owns the same shard objects at the same positions, and all are dropped after a failed read. The parts are disjoint, since only shards without one are audited. The ledger still compares their sum with the levels.
+
+## Measurements
+
+The method is that of [the earlier figures](faults-on-a-quiet-machine.md): 32 quiet virtual cores, four groups of 8 workers side by side, and each fault after a run without faults in its group. Each figure is one run, and every finished run had the count and the digest of the run without faults.
+*First* has the sparse deltas, the faster loading, the backup of ranks and shares in proportion to speed. *Second* adds the partial saves, the bounded series of moves, the small inventory and the cold-first targets. Neither has the fix for large shards.
+Other changes made the runs faster between the columns, so only the ratios compare.
+
+| Fault | Before | First | Second | Target |
+|---|---|---|---|---|
+| Log without faults, seconds | 82 to 103 | 83 to 94 | 76 to 95 | |
+| A wipe every 10 s | 1.35, 1.51, 1.63 | 1.52 | 1.27, 1.34 | 1.3 |
+| A drain every 10 s | 1.27 | 1.38 | 1.29, 1.35 | 1.15 |
+| One loss | 1.04 to 1.15 at 50% | 1.09 at 25% | 1.14 at 85% | 1.13 at 25%, 1.05 at 85% |
+| Three of eight at 50% | 1.24, 1.31 | | 1.30 | 1.5 |
+| Power loss at 80% | 1.05, 1.18, 1.22 | 1.17 | 1.32 | 1.15 |
+| A tenth of a core from 25% on | 1.14, 1.22, 1.27 | 1.25 | 1.16 | 1.15 |
+| A disk of 5 MB/s | | 1.15 | 0.94 | 1.15 |
+| Neon without faults, seconds | 110 to 119 | 99, 113 | 78 to 86 | |
+| A wipe every 10 s | 1.07, 1.20, 1.21 | | 1.32 | 1.3 |
+| A drain every 10 s | | 1.24 | 0.96 | 1.15 |
+| One loss at 50% | | | 1.09 | About 1.11 |
+
+The ratios below 1 show the noise: groups that finish early leave the others faster cores. By itself, saving only what moves cut the rounds of moves and stops in the log's drains from 13.6 s to 3.0 and 5.1 s. Without faults, the copy threads took 1.2 to 2.0% of the log's processor time in the
+second column, and 1.7 to 2.5% of Neon's. The audit took 0.5 to 1.2% of a run, and up to 2.2% under faults.
+
+128 workers as processes on those 32 cores searched Neon in 53 s, and in 82 s with a wipe about every 11 s (*First*). No run on separate machines has been made.
+
+**Why the run without faults varies.** Two causes showed. Equal work took a member between 0.45 and 0.98 s of *processor* time in the same piece, and the order of the members changed within seconds. That is probably the virtual cores sharing physical ones; no move can follow it, and stealing costs this model more than it saves. So the slowest
+member of a piece takes 1.2 to 1.3 times the mean. And a late change of the key or a split, which depends on a sample, took between 0 and 6 s.
+
+**What remains under turnover.** The survivors repeat the aborted piece, which is 7% at a loss every 10 s. A replacement has no shards for its first piece, and needs about three more to load its share.

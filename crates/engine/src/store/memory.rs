@@ -44,6 +44,8 @@ pub struct MemoryBudget {
     /// The threads of the current search.
     thread_count: AtomicU64,
     shard_count: AtomicU64,
+    /// In the closed levels of all owned shards.
+    entry_count: AtomicU64,
     has_flushed_table: AtomicBool,
     /// Charges are rounded to 2 to this power, which keeps most updates away from the shared counter.
     granule_shift: u32,
@@ -72,6 +74,7 @@ impl MemoryBudget {
             can_spill: resources.directory.is_some(),
             thread_count: AtomicU64::new(resources.thread_count as u64),
             shard_count: AtomicU64::new(1),
+            entry_count: AtomicU64::new(0),
             has_flushed_table: AtomicBool::new(false),
             granule_shift: (scale / GRANULE_DIVISOR)
                 .clamp(1, MAX_GRANULE_BYTES)
@@ -107,6 +110,17 @@ impl MemoryBudget {
     pub fn estimate_needed_bytes(&self) -> u64 {
         let min_bytes = u64::from(self.has_flushed_table.load(Relaxed)) * (self.memory_limit / 2);
         self.lease.get_charged_bytes().max(min_bytes)
+    }
+
+    pub fn set_entry_count(&self, entry_count: u64) {
+        self.entry_count.store(entry_count, Relaxed);
+    }
+
+    /// Returns the part of `bytes` for a shard of `entry_count` entries: in proportion to those, but at least an equal one.
+    pub fn compute_shard_share(&self, bytes: u64, entry_count: u64) -> u64 {
+        let total_count = self.entry_count.load(Relaxed).max(entry_count).max(1);
+        let share = u128::from(bytes) * u128::from(entry_count) / u128::from(total_count);
+        (share as u64).max(bytes / self.get_shard_count())
     }
 
     pub fn get_available_bytes(&self) -> u64 {

@@ -103,6 +103,7 @@ impl<S: StateSpace> OwnedShards<S> {
             }));
         }
         self.storage.budget.set_shard_count(self.owned.len());
+        self.measure_shards();
         self.retired.extend(previous.into_values());
         self.retired.sort_by_key(|shard| shard.range.start);
         opened
@@ -139,7 +140,7 @@ impl<S: StateSpace> OwnedShards<S> {
         }))
     }
 
-    /// Returns the entries of each shard, and the stored states of all.
+    /// Returns the entries of each shard, and the stored states of all. Tells the budget their sum.
     pub fn measure_shards(&self) -> (Vec<u64>, u128) {
         let mut state_count = 0_u128;
         let entry_counts = Vec::from_iter(self.owned.iter().map(|shard| {
@@ -147,6 +148,7 @@ impl<S: StateSpace> OwnedShards<S> {
             state_count = state_count.saturating_add(history.get_total().count);
             history.get_entry_count()
         }));
+        (self.storage.budget).set_entry_count(entry_counts.iter().sum());
         (entry_counts, state_count)
     }
 

@@ -48,6 +48,17 @@ fn a_shard_larger_than_the_memory_limit_is_searched_within_it() {
     assert!(count_summary_files(&cluster) > 0);
 }
 
+#[test]
+fn a_restored_shard_that_exceeds_an_equal_share_of_the_memory_becomes_warm() {
+    let mut problem = skew_shards(create_problem(WIDE_COUNTERS, Tuning::default()));
+    problem.hooks.spill_threshold = Some(64 << 20);
+    let mut cluster = save_levels(&problem, 26);
+    cluster.restart_members();
+    cluster.run_until(|cluster| cluster.get_phase() == "auditing");
+    assert_eq!(count_summary_files(&cluster), 0);
+    cluster.expect_result(&search_alone(&problem));
+}
+
 fn create_cold_problem() -> Problem {
     let mut problem = skew_shards(create_counters(FAILING_LIVENESS, Tuning::default()));
     problem.hooks.spill_threshold = Some(32 << 10);

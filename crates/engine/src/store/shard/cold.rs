@@ -63,7 +63,7 @@ impl<S: StateSpace> Shard<S> {
                     && bytes
                         <= budget
                             .get_undivided_bytes()
-                            .min(max_bytes / budget.get_shard_count())
+                            .min(budget.compute_shard_share(max_bytes, closed_count))
                     && self.scanned_count + self.estimate_closing_cost()
                         >= SCANS_PER_INSERTION * closed_count
             }

@@ -109,6 +109,20 @@ pub fn apply_config(
             temporal_properties.push(Named { name, formula });
         }
     }
+    let possibilities = get_list(&config.possibilities, Level::Action)?;
+    // TLC evaluates each everywhere, so an error in one is a violation.
+    for (name, Named { formula, .. }) in config.possibilities.iter().zip(&possibilities) {
+        let booleans = ExprKind::Constant(Value::create_set([false, true].map(Value::Bool)));
+        let operands = vec![formula.clone(), Expr::new(booleans, formula.span)];
+        let properties = match get_formula(name, Level::State) {
+            Ok(_) => &mut invariants,
+            Err(_) => &mut action_properties,
+        };
+        properties.push(Named {
+            name: format!("{} has a value", name.text),
+            formula: Expr::new(ExprKind::Builtin(Builtin::In, operands), formula.span),
+        });
+    }
     let witness = get_list(config.witness.as_slice(), Level::State)?.pop();
     invariants.extend(witness.iter().map(|Named { name, formula }| Named {
         name: name.clone(),
@@ -140,7 +154,7 @@ pub fn apply_config(
         symmetry_span,
         witness,
         postconditions: get_list(&config.postconditions, Level::Constant)?,
-        possibilities: get_list(&config.possibilities, Level::Action)?,
+        possibilities,
         view: get_optional(&config.view, Level::State)?,
         alias: get_optional(&config.alias, Level::Action)?,
         check_deadlock: config.check_deadlock.unwrap_or(true),

@@ -97,11 +97,11 @@ impl Session<'_> {
             ..RunArguments::default()
         };
         let mut spec = run.create_spec()?;
-        // With a Java operator, TLC would check another specification.
+        // With a Java operator, TLC would check another specification. It decides every possibility.
         (spec.options.allow).extend(
             DoubtName::ALL
                 .iter()
-                .filter(|&&it| it != DoubtName::JavaOperator),
+                .filter(|&&it| !matches!(it, DoubtName::JavaOperator | DoubtName::Possibility)),
         );
         Ok(match self.flags.simulation {
             Some(walks) => spec.create_simulation(walks),

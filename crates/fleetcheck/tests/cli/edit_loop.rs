@@ -114,7 +114,7 @@ Next == Acquire \/ Release \/ Fail"#;
 #[test]
 fn a_possible_predicate_is_hit_or_missed_or_in_doubt() {
     let module = format!(
-        "{COUNTER}\nIsSix == count = 6\nIsOdd == count = 3\nGrows == count' > count\nIsDeep == count = 180000"
+        "{COUNTER}\nIsSix == count = 6\nIsOdd == count = 3\nGrows == count' > count\nFailsLate == 1 \\div (8 - count) = 0\nStepFailsLate == 1 \\div (8 - count') = 0\nIsDeep == count = 180000"
     );
     let check = |entries: &str, options: &str, code| {
         let sandbox = create_sandbox(&module, &format!("{CONFIG} _POSSIBLE {entries}"));
@@ -126,6 +126,9 @@ fn a_possible_predicate_is_hit_or_missed_or_in_doubt() {
         check("IsSix Grows", "", 0)["covers_hit"],
         json!(["IsSix", "Grows"])
     );
+    for name in ["FailsLate", "StepFailsLate"] {
+        assert_eq!(check(name, "", 1)["violation"]["length"], 4);
+    }
     let violation = &check("IsSix IsOdd", "--local-cluster 2", 1)["violation"];
     assert_eq!(
         [&violation["kind"], &violation["property"]],

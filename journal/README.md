@@ -19,6 +19,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Cancellation](design/cancellation.md) | One token with permanent and temporary causes, whose check is one load |
 | [Bounded spilling](design/bounded-spilling.md) | Large visited sets are divided into partitions on disk, and large rankings into slices |
 | [Liveness](design/liveness.md) | Fixpoints on a stored graph of cores |
+| [Flat liveness without stored edges](design/liveness-pruning.md) | Components are decided from the last level backwards, and members share 5 bytes a state |
 | [Code generation](design/code-generation.md) | Every node compiles Murphi with Cranelift |
 | [Forecast](design/forecast.md) | The rest of a search is estimated from the sizes of its levels |
 | [Community modules](design/community-modules.md) | Own definitions are bundled, and compared with the published ones on all small arguments |

@@ -33,7 +33,7 @@ The estimates are for the outbox. Only the last was built in full.
 | Learn monotone fields from a sample, verify them on every edge, and store only the other edges | 2.2 times; 30 | One rare step back repeats the pass. Stages need the other edges too. |
 | For goals: from each state, search for a goal or a state with a greater hash | 1.9 times; 0 | No memory and no messages, but nothing like it exists for fair cycles |
 | Members expand only their own states, and wait for remote facts | 2 times; 5 | Deadlocks on every cycle that crosses members |
-| **Expand from the last level backwards, and decide each component when it is complete** | 1.8 times; 5 and the packed states | Chosen |
+| **Expand from the last level backwards, and decide each component when it is complete** | 1.8 times; 5 and the packed states | Chosen; see [the results](#results) |
 
 ## The design
 
@@ -93,3 +93,24 @@ Together that gave 17 s and 72 bytes in a development build; I did not measure t
 - **A starved stack.** The roots of a new block were pushed on top of the last pending states of the previous one. On a chain those few states kept the whole task undecided, until it overflowed. A test that counts work found it. Now they stay on top.
 - **Draining at any round.** A new epoch loses stored edges, and a busy cluster could have restarted a long fixpoint for ever. So a run stops only during a pass, and before it links.
 - **A violation in a prefix of the search** is not built. A lasso must not depend on the space or on when the check runs, so it could only be an early violation, as those of the random walks are.
+
+## Results
+
+Release builds on a quiet AMD EPYC with 32 cores. Each of the small cases ran three times on 4 of them, beside the others, alternating with its safety run. The times are seconds of wall time for the whole run.
+
+| Model | States | Safety | With liveness | Ratio | Peak bytes a state |
+|---|--:|--:|--:|--:|--:|
+| Outbox, 3 documents, on 32 threads in 32 GiB; one run | 1.34e9 | 58 | 257 | 4.4; 3.0 in CPU time | 12 |
+| Outbox, 2 processes and 2 documents | 4.0e7 | 6.0 to 6.5 | 17.7 to 20.8 | 2.9 to 3.3 | 31 |
+| The same in 400 MiB | | 9.7 to 11.2 | 24.1 to 30.9 | 2.3 to 2.8 | 9 |
+| The same on 4 workers of one thread | | 8.8 to 10.9 | 26.7 to 34.5 | 3.0 to 3.2 | 12 on the largest worker |
+| Producer | 2.6e7 | 6.9 to 7.7 | 14.9 to 16.8 | 2.0 to 2.3 | 31 |
+| Commit waves | 1.6e6 | 0.9 to 1.1 | 1.4 to 1.7 | 1.5 to 1.7 | 116, as for safety |
+| Batched outbox | 1.5e7 | 6.1 to 6.5 | 16.7 to 17.9 | 2.7 to 2.9 | 31 |
+| Notebook, 3 documents | 1.5e7 | 8.5 to 9.8 | 25.0 to 32.2 | 2.9 to 3.3 | 65 |
+| Outbox with a violated goal | | 1.2 to 1.6 | 5.5 to 6.0 | 3.8 to 4.8 | |
+| Eight counters in one component | 5.8e6 | 0.4 to 0.6 | 4.1 to 4.7 | 8 to 10 | 71 |
+
+The notebook ends as incomplete because of the doubt about its constraint. The memory and the large run meet their targets. **The ratio of 2 is missed**, and my estimate of 1.8 was wrong. The search skips firings and drops repeated successors before
+it looks them up, and the pruning can do neither, because it needs every label. With liveness, the search also evaluates every predicate once more to find failures. In a profile of the batched outbox, the lookups and the subgraph took about 35% and the labels over 7%;
+a prefetch was the hottest instruction, probably by misses of the TLB. The liveness check of the large run kept only 15 of 32 cores busy, and I have not found out why.

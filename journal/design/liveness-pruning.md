@@ -113,4 +113,4 @@ Release builds on a quiet AMD EPYC with 32 cores. Each of the small cases ran th
 
 The notebook ends as incomplete because of the doubt about its constraint. The memory and the large run meet their targets. **The ratio of 2 is missed**, and my estimate of 1.8 was wrong. The search skips firings and drops repeated successors before
 it looks them up, and the pruning can do neither, because it needs every label. With liveness, the search also evaluates every predicate once more to find failures. In a profile of the batched outbox, the lookups and the subgraph took about 35% and the labels over 7%;
-a prefetch was the hottest instruction, probably by misses of the TLB. The liveness check of the large run kept only 15 of 32 cores busy, and I have not found out why.
+a prefetch was the hottest instruction, probably by misses of the TLB. The liveness check of the large run kept only 15 of 32 cores busy. I have not profiled that. The likely cause is the loading: it sets 12 bytes a state aside for edges that it may never need, which there is half of the memory, so every packed block goes to disk under one lock.

@@ -54,6 +54,11 @@ pub fn extend_time_slice(participant: &dyn Participant) -> bool {
     })
 }
 
+/// Returns whether the file `held-NAME` exists, which keeps the timer `name` from expiring.
+pub fn is_timer_held(name: &str) -> bool {
+    get_breakpoint_directory().is_some_and(|it| it.join(format!("held-{name}")).exists())
+}
+
 /// If the file `plan.json` exists, makes `problem` move to that plan after its first level.
 pub fn apply_fixed_plan(mut problem: Problem) -> Problem {
     let text = get_breakpoint_directory()

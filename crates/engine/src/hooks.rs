@@ -148,7 +148,13 @@ impl TestHooks {
 }
 
 #[cfg(feature = "planted-faults")]
-pub use crate::breakpoint::extend_time_slice;
+pub use crate::breakpoint::{extend_time_slice, is_timer_held};
+
+/// Returns whether a test keeps the timer `_name` from expiring.
+#[cfg(not(feature = "planted-faults"))]
+pub fn is_timer_held(_name: &str) -> bool {
+    false
+}
 
 /// Returns whether a test keeps the time slice of `_participant` from ending.
 #[cfg(not(feature = "planted-faults"))]

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use fleetcheck_engine::is_timer_held;
 use fleetcheck_job::CancellationToken;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -63,6 +64,9 @@ impl StopCondition {
         let weak_token = token.downgrade();
         std::thread::spawn(move || {
             std::thread::sleep(timeout);
+            while is_timer_held("deadline") {
+                std::thread::sleep(Duration::from_millis(2));
+            }
             weak_token.upgrade().inspect(|token| token.cancel());
         });
         Self {
@@ -107,7 +111,7 @@ impl StopCondition {
         }
         let has_expired = self
             .deadline
-            .is_some_and(|deadline| Instant::now() >= deadline);
+            .is_some_and(|deadline| Instant::now() >= deadline && !is_timer_held("deadline"));
         let has_slice_ended = self.slice_end.is_some_and(|end| Instant::now() >= end);
         (has_expired.then_some(StopReason::Deadline))
             .or(has_slice_ended.then_some(StopReason::TimeSlice))

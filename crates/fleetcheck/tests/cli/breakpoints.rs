@@ -21,6 +21,15 @@ impl Sandbox {
         std::fs::remove_file(self.get_path("breakpoint")).unwrap();
     }
 
+    /// Keeps the timer `name` from expiring: `deadline`, or `early-report`, after which a walk is announced before it is shrunk.
+    pub fn hold_timer(&self, name: &str) {
+        self.write_file(&format!("held-{name}"), "");
+    }
+
+    pub fn release_timer(&self, name: &str) {
+        std::fs::remove_file(self.get_path(&format!("held-{name}"))).unwrap();
+    }
+
     /// Waits until `process_count` processes are held at the breakpoint, and returns the level of each
     /// by its process id. Fails if `has_ended` holds first.
     #[track_caller]

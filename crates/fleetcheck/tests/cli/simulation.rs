@@ -232,6 +232,7 @@ fn a_suite_has_simulations() {
 #[test]
 fn a_check_announces_the_violation_of_a_walk_and_returns_it_when_it_is_stopped() {
     let sandbox = Sandbox::new(DEEP_COUNTER);
+    sandbox.hold_timer("early-report");
     let mut command = sandbox.create_command("check model.m --json --threads 1 --space flat");
     let stdout = std::fs::File::create(sandbox.get_path("result.json")).unwrap();
     let mut check = ChildGuard(
@@ -263,6 +264,7 @@ fn wait_for_announcement(sandbox: &Sandbox, run: u64) {
 #[test]
 fn an_announced_violation_outlives_its_worker_and_its_leader() {
     let sandbox = Sandbox::new(DEEP_COUNTER);
+    sandbox.hold_timer("early-report");
     let mut cluster = TestCluster::start(&sandbox, 2);
     let run = cluster.submit_run("--space flat");
     wait_for_announcement(&sandbox, run);
@@ -279,6 +281,7 @@ fn an_announced_violation_outlives_its_worker_and_its_leader() {
 #[test]
 fn a_cancelled_check_on_a_cluster_saves_the_violation_of_a_walk() {
     let sandbox = Sandbox::new(DEEP_COUNTER);
+    sandbox.hold_timer("early-report");
     let cluster = TestCluster::start(&sandbox, 2);
     let run = cluster.submit_run("--space flat");
     wait_for_announcement(&sandbox, run);

@@ -290,7 +290,20 @@ fn a_logged_violation_is_the_verdict_of_a_finished_search() {
 fn the_deadline_of_a_search_on_a_cluster_saves_the_violation_of_its_walks() {
     let sandbox = create_endless_sandbox("VIEW View INVARIANT Low");
     let cluster = TestCluster::start(&sandbox, 2);
-    let result = cluster.run_command("check Endless.tla --deadline 15s", 1);
+    sandbox.hold_timer("deadline");
+    let result = std::thread::scope(|scope| {
+        let check = scope.spawn(|| cluster.run_command("check Endless.tla --deadline 15s", 1));
+        let waiter = scope.spawn(|| {
+            wait_until(|| {
+                (cluster.get_status().live.get_progress(1)).is_some_and(|it| it.walks.is_some())
+            });
+        });
+        // The check must end even if the wait fails.
+        let outcome = waiter.join();
+        sandbox.release_timer("deadline");
+        outcome.unwrap();
+        check.join().unwrap()
+    });
     assert_eq!(
         cluster.wait_for_result(1, 1)["violation"],
         result["violation"]

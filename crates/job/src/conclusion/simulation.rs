@@ -162,6 +162,7 @@ impl Job {
             // The confirmation of the final path reports errors, so that they do not depend on timing.
             if let Some(announce) = announce
                 && receiver.recv_timeout(EARLY_REPORT_DELAY) == Err(RecvTimeoutError::Timeout)
+                && !fleetcheck_engine::is_timer_held("early-report")
             {
                 let path = lock_shortest().clone();
                 if let Some(result) = confirm(&path).ok().filter(|it| it.violation.is_some()) {

@@ -14,6 +14,8 @@ use crate::{Plan, SymbolicModel};
 
 /// Walks see few values, so a prefix for more threads can have billions of them.
 const MAX_PREFIX_THREAD_COUNT: usize = 32;
+/// Without a core, a search is one closure, which shows no progress and gives no sample for a tuning.
+const MIN_PREFIX_VALUE_COUNT: usize = 3;
 /// A search waits for about this many mean slices, one after another.
 const SERIAL_SLICE_COUNT: f64 = 8.0;
 /// Further threads count half, since a diagram does not show the residual rules that each core repeats.
@@ -45,7 +47,8 @@ pub fn split_core(
     thread_count: usize,
 ) -> Plan {
     let share = 0.008 + 0.052 * (thread_count.clamp(1, MAX_PREFIX_THREAD_COUNT) as f64).log2();
-    let target = (share * sample.len() as f64) as usize;
+    let target =
+        ((share * sample.len() as f64) as usize).max(MIN_PREFIX_VALUE_COUNT.min(sample.len() / 4));
     let mut hashes = vec![0; sample.len()];
     let mut layers = plan.layers.clone();
     let (mut split, parts) = (None, FieldParts::new(model, &layers));

@@ -22,7 +22,8 @@ use super::trial::{Measurement, Submodel, TrialSetup, WORK_PER_SECOND, find_best
 use crate::{Plan, SetSpace, SymbolicModel};
 
 const SAMPLE_SIZE: usize = 384;
-const SAMPLE_TIMEOUT: Duration = Duration::from_millis(20);
+/// For a model with native code, and for a learned one, whose walks interpret terms.
+const SAMPLE_TIMEOUTS: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(80)];
 /// In the time of a plan search, one thread can search a submodel this many times.
 const TRIALS_PER_PLAN_SEARCH: f64 = 70.0;
 const MIN_SUBMODEL_COUNT: usize = 3;
@@ -72,7 +73,8 @@ impl<'a> Round<'a> {
                     .then_some(state)
             }));
         start_states.first()?;
-        let limits = (Instant::now() + SAMPLE_TIMEOUT, stop);
+        let timeout = SAMPLE_TIMEOUTS[usize::from(model.version.is_some())];
+        let limits = (Instant::now() + timeout, stop);
         let sample = Sample::collect_states(
             (native, model),
             &start_states,

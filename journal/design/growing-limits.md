@@ -27,3 +27,10 @@ test for unknown states still run on it. A garbage collection clears the map tog
 A fault planted by hand, a key without the core, failed on the specification with the seed 235.
 
 Two tests cover the limits: counters that need about 20 overflow searches get a closed layout only with the late ones, and the limit of the trees follows their age.
+
+## Memory of the first version
+
+The first version of a hash-like counter takes about 200 MB, which nobody charges. Its cancellation passed through a polling thread, and the export allocated a table for all cells at once. Two of eight runs with limits from 56 to 150 MiB
+ended as out of memory, although the flat search fits. The token of the preparation is now a child of the one that the pool cancels, the learner and the translation poll the pool, and the table is announced. One of eight still failed, at 56 MiB.
+
+Exploration also stops at half of the size limit of the trees. It only saves versions, and could end a search with states that it did not need yet.

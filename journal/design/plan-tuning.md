@@ -80,3 +80,19 @@ Keys and affinities now use only the fields that the [counting translation](shar
 | And a cost for reading a field above one that the trees branch on first | | 11.4, 12.6, 13.2, 15.0 |
 
 Wrong guess: the last row. Following the order of the trees put the messages above the processes that send them.
+
+## A plan without a core
+
+A Notebook with 2.8e9 states stood at 0 states for 40 s in one of three runs. The walks of a learned model interpret terms, and gave 53 to 255 states in their 20 ms instead of 384. One thread asks for 0.8% of them as
+values of the core, which was then none or one. So the search was a single closure, and its tunings had no sample. A core now has at least three values, and the walks get 80 ms. That case was not repeated afterwards.
+
+First runs of release builds on one thread of a loaded machine, alternately, in processor seconds, before and after [shared subtrees](shared-subtrees.md) and the changes above:
+
+| Case | Before | After |
+|---|---|---|
+| `Notebook_large` | 10.7, 12.6, 13.8, over 21 | 5.2, 6.7, 8.5, 10.4 |
+| The same after an edit, with hints | 3.0, 4.0, 5.1, and 19.9 without hints | 2.3, 2.9, 3.2, 4.6 |
+| `Notebook_symmetry` | 12.4, over 21 | 12.9, 15.6, 19.1, and three times over 19 |
+| `Notebook_three_documents` | not run | 2.9 to 7.2 in eight runs |
+
+`Notebook_symmetry` has not gained. It needs almost 4 s to reach sets, and then restarts up to three times, twice for plans whose step was only 1.13 and 1.16 times cheaper.

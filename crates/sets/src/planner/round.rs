@@ -209,7 +209,9 @@ impl<'a> Round<'a> {
             ?counts,
             "compared the probes of plans with and without parts"
         );
-        (counts[0] / MIN_KEYED_LEAD > counts[1]).then_some((plan, probe))
+        // A rival that hits a limit counts almost no states, so the lead must also hold over one state per unit of work.
+        let baseline = counts[1].max(works[1].into());
+        (counts[0] / MIN_KEYED_LEAD > baseline).then_some((plan, probe))
     }
 
     /// Returns a new order under which a probe finds all states with `work`, with that probe.

@@ -31,7 +31,8 @@ Trials chose a plan without parts, whose search did not end in 15 s: a submodel 
 | Batched outbox | 382,122 | 521,383,829 |
 | Notebook | 1,393 | 4,725 |
 
-So a lead of 16 selects parts, and the challengers then keep them. Processor seconds on one thread of a loaded machine, development build, single runs, for the first row:
+So a lead of 16 selects parts, and the challengers then keep them. A rival that hits a limit counts almost no states: 2 against 88,371 once selected parts for a search that takes 11 s without them, and did not end in 40 s with them.
+So the probe must also find 16 states per unit of its work. Processor seconds on one thread of a loaded machine, development build, single runs, for the first row:
 
 | Plan | Seconds |
 |---|--:|

@@ -153,3 +153,8 @@ The first version of the Notebook rule never applied, because it tested a field 
 - The reads of independent assignments multiplied in a handler's tree, until [they were factored](factored-trees.md).
 - The plan matters more than the learner now: equal runs of `Wave_large` took from 3.8 s to over 25 s on one thread.
 - A fair action that is no disjunct of the next-state action keeps a specification flat. That is 26 rows of the corpus.
+
+## Probes and the size limit of the trees
+
+Probes and the search share the trees. On a loaded machine, the probes of long tuning rounds filled them with states behind a violation at depth 4, and the next level of the search ended at the limit.
+With `--space sets`, the result then had the schedule of a random walk. So a probe now fails at three quarters of the limit, and the rest is for the search. Separate trees for probes would repeat all learning.

@@ -45,6 +45,10 @@ impl<T> Limited<T> {
 }
 
 impl Learner for Limited<Box<dyn Learner>> {
+    fn compute_tree_utilization(&self) -> f64 {
+        self.inner.compute_tree_utilization()
+    }
+
     fn list_code_counts(&self) -> Vec<u32> {
         self.inner.list_code_counts()
     }

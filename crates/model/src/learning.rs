@@ -116,6 +116,9 @@ pub trait Learner: Send {
     /// Returns the number of codes of each field.
     fn list_code_counts(&self) -> Vec<u32>;
 
+    /// Returns the size of the trees divided by their current limit.
+    fn compute_tree_utilization(&self) -> f64;
+
     /// Makes all trees known on the concatenated `states`. Returns whether a tree or the reached codes have grown.
     fn learn_states(
         &mut self,

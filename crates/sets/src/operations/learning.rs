@@ -50,6 +50,9 @@ fn extend_model(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult<bool
             let mut remaining_count = QUIET_WITNESS_COUNT;
             while remaining_count > 0 {
                 remaining_count -= 1;
+                if is_probe {
+                    session.check_probe_capacity()?;
+                }
                 let state = draw_state(scope, labels, unknown, &mut random);
                 // A probe cannot afford more witnesses.
                 if session.learn_witness(&state, group, &scope.tables.stop)? && !is_probe {

@@ -137,7 +137,7 @@ impl TreeLearner {
 
     /// Hints and exploration must leave room for the states that the search needs.
     fn has_room_for_speculation(&self) -> bool {
-        2 * self.runner.get_forest().count_bytes() <= self.get_forest_byte_limit()
+        self.compute_tree_utilization() <= 0.5
     }
 
     /// Records that the tree of `task` grows on the loaded state.
@@ -313,6 +313,10 @@ impl TreeLearner {
 }
 
 impl Learner for TreeLearner {
+    fn compute_tree_utilization(&self) -> f64 {
+        self.runner.get_forest().count_bytes() as f64 / self.get_forest_byte_limit() as f64
+    }
+
     fn list_code_counts(&self) -> Vec<u32> {
         self.fields.fields.iter().map(|field| field.1).collect()
     }

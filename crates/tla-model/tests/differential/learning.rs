@@ -61,6 +61,10 @@ fn omit_first_read(tree: &SharedTree) -> SharedTree {
 }
 
 impl Learner for TestLearner {
+    fn compute_tree_utilization(&self) -> f64 {
+        self.learner.compute_tree_utilization()
+    }
+
     fn list_code_counts(&self) -> Vec<u32> {
         self.learner.list_code_counts()
     }

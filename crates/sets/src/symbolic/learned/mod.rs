@@ -32,6 +32,8 @@ const MAX_START_STATE_COUNT: usize = 64;
 /// Bounds on the nodes and cases that are translated for the first version, and for a later one.
 const MAX_FIRST_TRANSLATION_WORK: usize = 1 << 21;
 const MAX_TRANSLATION_WORK: usize = 1 << 25;
+/// A probe learns only up to this share of the size limit of the trees.
+const MAX_PROBE_TREE_UTILIZATION: f64 = 0.75;
 
 /// What distinguishes the versions of a learned model, besides their rules and properties.
 pub struct Version {
@@ -77,6 +79,14 @@ impl From<LearningError> for SetError {
 impl Session {
     pub fn list_learned_states(&self) -> Vec<u64> {
         self.learner.list_learned_states()
+    }
+
+    /// A probe meets states that the search may never need, such as those behind a violation, so it must not fill the trees.
+    pub fn check_probe_capacity(&self) -> SetResult<()> {
+        match self.learner.compute_tree_utilization() <= MAX_PROBE_TREE_UTILIZATION {
+            true => Ok(()),
+            false => Err(SetError::LargeDecisionTrees),
+        }
     }
 
     pub fn complete_trees(&mut self) {

@@ -74,3 +74,4 @@ Of 24 specifications of `tests/differential/keyed.rs`, 21 reach the assumptions,
 A sequence is still one slot, so CCF gains nothing. A full overflow area still restarts the search. On sets, a fold over a bag reads all its cells, and its tree then has a path per value: two random specifications exceeded the limits of trees and of memory so. The overflow search now notices such a read. Unless the bag has at most four keys, the run stays flat, and names the formula.
 A filter of the whole bag, such as `[m \in {x \in BagToSet(b) : x.to # n} |-> b[m]]`, or a choice among several new bags, may keep a model off sets: the evaluation's Waves stays flat at an action with both, and the result names its line.
 A specification with one bounded queue per node left sets as slower, and did not finish 1.7e7 states in 60 s.
+Since bags can run on sets, a short search pays for the attempt: on one thread, `Commit.tla` with three processes, four documents and three messages took 8.1 processor seconds against 4.3 before, in single runs on a loaded machine.

@@ -49,7 +49,7 @@ pub struct ProgressDisplay {
     has_shown_violation: bool,
     /// The number of updates that had a first violation of the search.
     first_violation_count: u32,
-    has_shown_causes: bool,
+    shown_causes: BTreeSet<String>,
     shown_doubts: BTreeSet<String>,
 }
 
@@ -67,7 +67,7 @@ impl ProgressDisplay {
             history: ProgressHistory::default(),
             has_shown_violation: false,
             first_violation_count: 0,
-            has_shown_causes: false,
+            shown_causes: BTreeSet::new(),
             shown_doubts: BTreeSet::new(),
         }
     }
@@ -118,12 +118,8 @@ impl ProgressDisplay {
                 self.print_line(&format!("[{} s] {doubt}", elapsed.as_secs()));
             }
         }
-        let causes = get_causes(progress);
-        if elapsed >= LOG_INTERVAL
-            && !causes.is_empty()
-            && !std::mem::replace(&mut self.has_shown_causes, true)
-        {
-            for cause in causes {
+        for cause in get_causes(progress) {
+            if elapsed >= LOG_INTERVAL && self.shown_causes.insert(cause.to_string()) {
                 self.print_line(&format!("[{} s] note: {cause}", elapsed.as_secs()));
             }
         }

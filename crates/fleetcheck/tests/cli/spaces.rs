@@ -159,10 +159,11 @@ IsBounded == \A i, j \in DOMAIN log : log[i] + log[j] + i < limit + Len(log)
 ",
     );
     sandbox.write_file("Log.cfg", "INIT Init NEXT Next INVARIANT IsBounded");
-    let mut command = sandbox.create_command("check Log.tla --threads 1 --report report.html");
+    let mut command =
+        sandbox.create_command("check Log.tla --threads 1 --deadline 600s --report report.html");
     command.stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().unwrap();
-    read_after_marker(child.stderr.take().unwrap(), "note: ");
+    read_after_marker(child.stderr.take().unwrap(), "note: invariant IsBounded");
     kill_process(Pid::from_child(&child), Signal::INT).unwrap();
     let output = Output::from(child.wait_with_output().unwrap());
     for text in [output.stdout, sandbox.read_file("report.html")] {

@@ -107,6 +107,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Faults on a quiet machine](design/faults-on-a-quiet-machine.md) | Turnover costs 1.1 to 1.6 times the run, and spilling 3 times |
 | [What recovery costs](design/cost-of-recovery.md) | Deltas follow the rate of losses, ranks have a backup, and shares follow the speeds |
 | [Sorted runs](design/sorted-runs.md) | Blocks sorted on dictionary ranks, and shards that merge them instead of spilling a table |
+| [Spilling in wall time](design/spilling-in-wall-time.md) | Why threads waited under memory pressure, what was not bounded, and the cost of each step of a merge |
 | [Token workers](design/token-workers.md) | Workers without a log or a stored id, and a leader whose state is bounded under turnover |
 | [Exhausted runs](design/exhausted-runs.md) | A run is repeated only if an allocation exceeds every capacity that has failed |
 | [Concurrent runs](design/concurrent-runs.md) | Large runs get disjoint shares of the workers, and small ones run beside them |

@@ -21,4 +21,4 @@ Neon ends with a doubt about its `SYMMETRY`, with and without faults.
 - Turnover no longer stops a run. Before, neither model finished with a wipe every 30 s.
 - The run without faults varies by 25% between repetitions, so a ratio within 0.1 of its target decides nothing. Longer runs are needed for those rows.
 - The log suffers more than Neon, probably because a state costs less to compute, so loading a shard weighs more.
-- A wrong guess: CPU time had put spilling at 54% to 73% of the rate in memory. Wall time says 31%, so the threads probably wait. That is the next thing to profile.
+- A wrong guess: CPU time had put spilling at 54% to 73% of the rate in memory. Wall time says 31%, because [the threads waited](spilling-in-wall-time.md).

@@ -210,7 +210,15 @@ impl MemoryPool {
             // A release takes milliseconds, in which many threads could use up the rest.
             (self.is_congested).store(is_above(&usages, RELEASE_PERCENT), Relaxed);
             let unreleased_bytes = process.bytes;
-            (process, usages) = list_usages(self.release_memory());
+            // The other threads are asked only if that does not suffice. While one of them unmaps, a measurement
+            // would count all free memory as uncharged.
+            let is_near_limit = is_above(&usages, RELEASE_PERCENT);
+            if is_near_limit {
+                (process, usages) = list_usages(self.complete_release());
+            }
+            if !is_near_limit || is_above(&usages, RELEASE_PERCENT) {
+                (process, usages) = list_usages(self.release_memory());
+            }
             if is_above(&usages, OPTIONAL_WORK_PERCENT) {
                 (process, usages) = list_usages(self.complete_release());
             }
@@ -338,6 +346,13 @@ impl MemoryLease {
 
     pub(crate) fn get_available_bytes(&self) -> u64 {
         self.available_bytes.load(Relaxed)
+    }
+
+    /// Returns what the accounts may hold before the pool returns free memory to the system all the time.
+    pub(crate) fn get_uncongested_bytes(&self) -> u64 {
+        let own_bytes =
+            (self.uncharged_bytes.load(Relaxed)).saturating_sub(self.foreign_bytes.load(Relaxed));
+        (compute_usable_bytes(self.limit) / 100 * RELEASE_PERCENT).saturating_sub(own_bytes)
     }
 
     /// Returns whether `byte_count` bytes are available, at the latest after `RELEASE_TIMEOUT`. The last measurement may

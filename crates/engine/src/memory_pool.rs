@@ -208,15 +208,16 @@ impl MemoryPool {
                 && process.get_uncharged_bytes() > known_bytes + max_free_bytes;
         if is_released {
             // A release takes milliseconds, in which many threads could use up the rest.
-            (self.is_congested).store(is_above(&usages, RELEASE_PERCENT), Relaxed);
-            let unreleased_bytes = process.bytes;
-            // The other threads are asked only if that does not suffice. While one of them unmaps, a measurement
-            // would count all free memory as uncharged.
             let is_near_limit = is_above(&usages, RELEASE_PERCENT);
-            if is_near_limit {
+            let was_congested = self.is_congested.swap(is_near_limit, Relaxed);
+            let unreleased_bytes = process.bytes;
+            // While another thread unmaps, a measurement counts all free memory as uncharged. So the others
+            // are asked only if a release by this one does not suffice.
+            let is_first_release = is_near_limit && !was_congested;
+            if is_first_release {
                 (process, usages) = list_usages(self.complete_release());
             }
-            if !is_near_limit || is_above(&usages, RELEASE_PERCENT) {
+            if !is_first_release || is_above(&usages, RELEASE_PERCENT) {
                 (process, usages) = list_usages(self.release_memory());
             }
             if is_above(&usages, OPTIONAL_WORK_PERCENT) {

@@ -78,6 +78,21 @@ fn sort_value(value: &mut Value) {
     });
 }
 
+/// Counts `values` with all their parts.
+pub(crate) fn count_values(values: &[Value]) -> usize {
+    let (mut pending, mut count) = (Vec::from_iter(values), 0);
+    while let Some(value) = pending.pop() {
+        count += 1;
+        match value {
+            Value::Sequence(items) | Value::Set(items) => pending.extend(items),
+            Value::Record(fields) => pending.extend(fields.iter().map(|it| &it.1)),
+            Value::Map(entries) => pending.extend(entries.iter().flat_map(|(key, it)| [key, it])),
+            _ => {}
+        }
+    }
+    count
+}
+
 /// A firing that is not disabled.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Step {
@@ -106,11 +121,12 @@ impl Step {
 }
 
 /// Fires the rules, or without a `state` the start states, that `is_selected` accepts by index. Each step comes with
-/// its successor. Returns `None` at a limit of the interpreter.
+/// its successor. Returns `None` at a limit of the interpreter, or if the successors have more than `max_value_count` values.
 fn fire_rules<I: Interpreter>(
     interpreter: &I,
     state: Option<&I::State>,
     is_selected: impl Fn(usize) -> bool,
+    mut max_value_count: Option<usize>,
 ) -> Option<Vec<(Step, Option<I::State>)>> {
     let outline = interpreter.get_outline();
     let count = state.map_or(outline.start_states.len(), |_| outline.rules.len());
@@ -128,6 +144,9 @@ fn fire_rules<I: Interpreter>(
                 _ => None,
             };
             let successor = next.as_ref().map(|it| describe_state(interpreter, it));
+            if let Some((count, values)) = max_value_count.as_mut().zip(successor.as_ref()) {
+                *count = count.checked_sub(count_values(values))?;
+            }
             let is_stuttering = state
                 .zip(next.as_ref())
                 .is_some_and(|(it, next)| interpreter.is_stuttering(it, next));
@@ -150,9 +169,10 @@ pub(crate) fn list_steps<I: Interpreter>(
     interpreter: &I,
     values: Option<&[Value]>,
     is_selected: &dyn Fn(usize) -> bool,
+    max_value_count: Option<usize>,
 ) -> Option<Vec<Step>> {
     let state = values.map_or(Some(None), |it| interpreter.create_state(it).map(Some))?;
-    let steps = fire_rules(interpreter, state.as_ref(), is_selected)?;
+    let steps = fire_rules(interpreter, state.as_ref(), is_selected, max_value_count)?;
     Some(steps.into_iter().map(|(step, _)| step).collect())
 }
 
@@ -162,7 +182,7 @@ pub(crate) fn trace_states<I: Interpreter>(
 ) -> Option<Vec<TraceStep>> {
     let mut path = Path::default();
     for values in states {
-        let steps = fire_rules(interpreter, path.states.last(), |_| true)?;
+        let steps = fire_rules(interpreter, path.states.last(), |_| true, None)?;
         let (step, state) = steps
             .into_iter()
             .find(|(it, _)| it.successor.as_ref() == Some(values))?;
@@ -222,9 +242,10 @@ pub(crate) fn compare_variants<I: Interpreter>(
         let end = tree.len().min(start + CHUNK_LENGTH);
         let expand_state = |index: usize| {
             let state = tree.get_index(index)?.0.as_ref();
-            let (steps, successors): (Vec<_>, Vec<_>) = fire_rules(interpreter, state, |_| true)?
-                .into_iter()
-                .unzip();
+            let (steps, successors): (Vec<_>, Vec<_>) =
+                fire_rules(interpreter, state, |_| true, None)?
+                    .into_iter()
+                    .unzip();
             let values = state.map(|it| describe_state(interpreter, it));
             let compare =
                 |&index: &usize| compare_steps(&variants[index], values.as_deref(), &steps);

@@ -45,6 +45,16 @@ pub trait Oracle: Send + Sync {
         &self,
         values: Option<&[Value]>,
         is_selected: &dyn Fn(usize) -> bool,
+    ) -> Option<Vec<Step>> {
+        self.list_bounded_steps(values, is_selected, None)
+    }
+
+    /// The same, but successors with more than `max_value_count` values in all, parts included, are a limit too.
+    fn list_bounded_steps(
+        &self,
+        values: Option<&[Value]>,
+        is_selected: &dyn Fn(usize) -> bool,
+        max_value_count: Option<usize>,
     ) -> Option<Vec<Step>>;
 
     /// Runs `steps` on an implementation, until it diverges from this model. The error describes invalid input or an invalid reply.
@@ -116,12 +126,13 @@ impl<I: Interpreter> Oracle for I {
         Ok(inspection::inspect_state(self, &state, checks_liveness))
     }
 
-    fn list_steps(
+    fn list_bounded_steps(
         &self,
         values: Option<&[Value]>,
         is_selected: &dyn Fn(usize) -> bool,
+        max_value_count: Option<usize>,
     ) -> Option<Vec<Step>> {
-        difference::list_steps(self, values, is_selected)
+        difference::list_steps(self, values, is_selected, max_value_count)
     }
 
     fn run_test(

@@ -7,6 +7,7 @@ use indexmap::IndexMap;
 use itertools::Itertools;
 use serde::Serialize;
 
+use crate::difference::count_values;
 use crate::value::grow_stack;
 use crate::{Oracle, Outline, Selector, Step, Value, format_path};
 
@@ -111,11 +112,16 @@ fn repeat_cycle(
     outline: &Outline,
     cycle: &[&Step],
     mut state: State,
+    max_value_count: Option<usize>,
 ) -> Option<BTreeSet<String>> {
     let mut fields = None::<BTreeSet<String>>;
     for _ in 0..REPETITION_COUNT {
         let take_step = |state: State, expected: &&Step| {
-            let steps = oracle.list_steps(Some(&state), &|it| it == expected.rule)?;
+            let steps = oracle.list_bounded_steps(
+                Some(&state),
+                &|it| it == expected.rule,
+                max_value_count,
+            )?;
             let steps = steps.into_iter().filter(Step::changes_state);
             steps
                 .min_by_key(|it| it.arguments != expected.arguments)?
@@ -130,17 +136,25 @@ fn repeat_cycle(
     fields
 }
 
-/// Expands states in breadth-first order until it has `max_state_count`, or the interpreter is stopped.
-pub fn create_profile(oracle: &dyn Oracle, outline: &Outline, max_state_count: usize) -> Profile {
+/// Expands states in breadth-first order until it has `max_state_count`, or the interpreter is stopped. It also ends
+/// before its states, with the successors of one, have more than `max_value_count` values.
+pub fn create_profile(
+    oracle: &dyn Oracle,
+    outline: &Outline,
+    max_state_count: usize,
+    max_value_count: Option<usize>,
+) -> Profile {
     // Each state has the index of its parent, and the step from that.
     let mut tree = IndexMap::<Option<State>, Option<(usize, Step)>>::from([(None, None)]);
     let (mut growths, mut tried_cycles) = (Vec::<Growth>::new(), HashSet::new());
-    let mut index = 0;
+    let (mut index, mut stored_value_count) = (0, 0);
     while let Some((state, _)) = tree
         .get_index(index)
         .filter(|_| tree.len() <= max_state_count)
     {
-        let Some(steps) = oracle.list_steps(state.as_deref(), &|_| true) else {
+        let remaining_count = max_value_count.map(|it| it.saturating_sub(stored_value_count));
+        let Some(steps) = oracle.list_bounded_steps(state.as_deref(), &|_| true, remaining_count)
+        else {
             break;
         };
         let ancestors = std::iter::successors(tree[index].as_ref(), |it| tree[it.0].as_ref());
@@ -157,7 +171,8 @@ pub fn create_profile(oracle: &dyn Oracle, outline: &Outline, max_state_count: u
             if !fields.is_empty()
                 && !is_known(&fields)
                 && tried_cycles.insert((rules.clone(), fields))
-                && let Some(fields) = repeat_cycle(oracle, outline, &cycle, state.clone())
+                && let Some(fields) =
+                    repeat_cycle(oracle, outline, &cycle, state.clone(), max_value_count)
             {
                 let rules = rules.iter().map(|&it| &outline.rules[it]);
                 let rules = rules
@@ -168,7 +183,10 @@ pub fn create_profile(oracle: &dyn Oracle, outline: &Outline, max_state_count: u
         }
         for mut step in steps.into_iter().filter(|it| it.successor.is_some()) {
             tree.entry(step.successor.take())
-                .or_insert(Some((index, step)));
+                .or_insert_with_key(|state| {
+                    stored_value_count += state.as_deref().map_or(0, count_values);
+                    Some((index, step))
+                });
         }
         index += 1;
     }
@@ -176,7 +194,8 @@ pub fn create_profile(oracle: &dyn Oracle, outline: &Outline, max_state_count: u
         counts.sort_by_key(|it| std::cmp::Reverse(it.1));
         counts
     };
-    let count_values = |index: usize| tree.keys().flatten().map(|it| &it[index]).unique().count();
+    let count_distinct_values =
+        |index: usize| tree.keys().flatten().map(|it| &it[index]).unique().count();
     let rule_counts = (tree.values().flatten().filter(|it| it.0 > 0)).counts_by(|it| it.1.rule);
     let count_states = |index| rule_counts.get(&index).copied().unwrap_or(0);
     Profile {
@@ -187,7 +206,7 @@ pub fn create_profile(oracle: &dyn Oracle, outline: &Outline, max_state_count: u
                 .variables
                 .iter()
                 .cloned()
-                .zip((0..).map(count_values)))
+                .zip((0..).map(count_distinct_values)))
             .collect(),
         ),
         rules: sort_counts(

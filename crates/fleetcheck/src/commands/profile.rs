@@ -18,6 +18,8 @@ use crate::runner::StopCondition;
 /// A check looks for unbounded values once it has run for this long, in so many states.
 const DIAGNOSIS_DELAY: Duration = Duration::from_secs(10);
 const DIAGNOSIS_STATE_COUNT: usize = 1000;
+/// Its states count against the memory limit of the check. These take about 4 MiB.
+const DIAGNOSIS_VALUE_COUNT: usize = 1 << 17;
 
 #[derive(Args, Debug)]
 #[command(after_help = "\
@@ -42,7 +44,11 @@ pub struct ProfileArguments {
 pub fn run_profile(arguments: &ProfileArguments) -> Result<ExitStatus> {
     let mut spec = arguments.model.create_spec()?;
     spec.assign_constants(&arguments.constants)?;
-    let profile = spec.create_profile(arguments.states, &StopCondition::new(None)?.get_token())?;
+    let profile = spec.create_profile(
+        arguments.states,
+        None,
+        &StopCondition::new(None)?.get_token(),
+    )?;
     print_value(&profile, arguments.json, format_profile)?;
     Ok(ExitStatus::Success)
 }
@@ -81,7 +87,8 @@ pub fn diagnose_growth<T>(spec: &RunSpec, run_check: impl FnOnce() -> T) -> T {
     let diagnose = move || {
         if receiver.recv_timeout(DIAGNOSIS_DELAY) == Err(RecvTimeoutError::Timeout)
             && spec.options.max_depth.is_none()
-            && let Ok(profile) = spec.create_profile(DIAGNOSIS_STATE_COUNT, &token)
+            && let Ok(profile) =
+                spec.create_profile(DIAGNOSIS_STATE_COUNT, Some(DIAGNOSIS_VALUE_COUNT), &token)
         {
             let growths = profile.growths.iter().filter(|_| !token.is_cancelled());
             growths.for_each(|it| print_stderr(&format!("note: {it}")));

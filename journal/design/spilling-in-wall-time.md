@@ -39,6 +39,9 @@ These are the log's first 25 million states on 4 threads in 120 MiB. *Asleep* is
   and the pool as congested, which admits one workspace.
 - With 60% of the limit uncharged, the shards' share put the process exactly at the 85% at which it releases. The last row costs shorter blocks, and perhaps 5% of CPU time.
 
+**Only the first change is in the code.** The other two are in the commit "Keep a spilling search away from the pool's release threshold", which a later one reverts. With them, a liveness check of
+2 million states in 64 MiB, which peaks within 2 MiB of its limit, ran out of memory in 12 of 16 runs instead of 1 of 8. I did not find why. They should return once that check has more room.
+
 ## Where the CPU time goes
 
 A cold level has 4.0 successors for each new state, and 2.7 candidates. Of those, 18% repeat another delta, and **half of the rest are old states, 96% of them from the last four levels**. So more memory for the visited sets hardly

@@ -208,18 +208,9 @@ impl MemoryPool {
                 && process.get_uncharged_bytes() > known_bytes + max_free_bytes;
         if is_released {
             // A release takes milliseconds, in which many threads could use up the rest.
-            let is_near_limit = is_above(&usages, RELEASE_PERCENT);
-            let was_congested = self.is_congested.swap(is_near_limit, Relaxed);
+            (self.is_congested).store(is_above(&usages, RELEASE_PERCENT), Relaxed);
             let unreleased_bytes = process.bytes;
-            // While another thread unmaps, a measurement counts all free memory as uncharged. So the others
-            // are asked only if a release by this one does not suffice.
-            let is_first_release = is_near_limit && !was_congested;
-            if is_first_release {
-                (process, usages) = list_usages(self.complete_release());
-            }
-            if !is_first_release || is_above(&usages, RELEASE_PERCENT) {
-                (process, usages) = list_usages(self.release_memory());
-            }
+            (process, usages) = list_usages(self.release_memory());
             if is_above(&usages, OPTIONAL_WORK_PERCENT) {
                 (process, usages) = list_usages(self.complete_release());
             }
@@ -347,13 +338,6 @@ impl MemoryLease {
 
     pub(crate) fn get_available_bytes(&self) -> u64 {
         self.available_bytes.load(Relaxed)
-    }
-
-    /// Returns what the accounts may hold before the pool returns free memory to the system all the time.
-    pub(crate) fn get_uncongested_bytes(&self) -> u64 {
-        let own_bytes =
-            (self.uncharged_bytes.load(Relaxed)).saturating_sub(self.foreign_bytes.load(Relaxed));
-        (compute_usable_bytes(self.limit) / 100 * RELEASE_PERCENT).saturating_sub(own_bytes)
     }
 
     /// Returns whether `byte_count` bytes are available, at the latest after `RELEASE_TIMEOUT`. The last measurement may

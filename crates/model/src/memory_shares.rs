@@ -102,8 +102,6 @@ pub const DECOMPOSITION_CACHE: Share = create_share(1, 4);
 
 // Of another share.
 
-/// Of the bytes at which the pool begins to release free memory: the greatest spill threshold. Shards stay under two thirds of that.
-pub const UNCONGESTED_THRESHOLD: Share = create_share(4, 3);
 /// Of a thread's part of `CACHES`: its buffers of messages for other members.
 pub const MESSAGE_BUFFERS: Share = create_share(1, 4);
 /// Of `SETS`: the memoized results of operations.

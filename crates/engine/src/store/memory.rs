@@ -139,10 +139,6 @@ impl MemoryBudget {
         (self.spill_threshold).unwrap_or_else(|| {
             self.get_available_bytes()
                 .min(self.memory_limit - thread_bytes)
-                .min(
-                    memory_shares::UNCONGESTED_THRESHOLD
-                        .compute_bytes(self.lease.get_uncongested_bytes()),
-                )
         })
     }
 

@@ -17,15 +17,12 @@ use crate::store::Storage;
 use crate::store::batch_store::BatchStore;
 use crate::store::copies::Copier;
 use crate::store::directory::RunDirectory;
-use crate::store::memory::MemoryBudget;
+use crate::store::memory::{MIN_THREAD_BYTES, MemoryBudget};
 use crate::work::stealing::ChunkQueue;
 use crate::{
     Advance, CopyStream, EngineError, Hook, LedgerEntry, MemoryLease, Outbox, Participant, Problem,
     Progress, Resources, StealReply,
 };
-
-/// A thread's buffers and its pages in the allocator take about a third of this.
-const MIN_THREAD_BYTES: u64 = 12 << 20;
 
 /// The [`Participant`] that searches a [`Problem`].
 pub struct Engine {

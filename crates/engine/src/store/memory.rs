@@ -21,6 +21,8 @@ const MAX_BUFFER_BYTES: u64 = 4 << 20;
 /// The uncharged memory of a thread that spills: its buffers, and its pages in the allocator. All
 /// threads reach it within milliseconds, so it is set aside before it is measured.
 const THREAD_BYTES: u64 = 8 << 20;
+/// A run has at most one thread for this much memory.
+pub const MIN_THREAD_BYTES: u64 = 12 << 20;
 /// Entries wait in blocks, each of which is packed and written as a whole.
 const MAX_BLOCK_BYTES: u64 = 128 << 10;
 /// Holds a few entries, whatever the spill threshold is.
@@ -87,6 +89,13 @@ impl MemoryBudget {
 
     pub fn get_thread_count(&self) -> u64 {
         self.thread_count.load(Relaxed)
+    }
+
+    /// Returns how many of the threads fit beside `fixed_bytes`, and at least 1.
+    pub fn count_fitting_threads(&self, fixed_bytes: u64) -> u64 {
+        (self.memory_limit.saturating_sub(fixed_bytes) / MIN_THREAD_BYTES)
+            .min(self.get_thread_count())
+            .max(1)
     }
 
     pub fn set_thread_count(&self, thread_count: u64) {

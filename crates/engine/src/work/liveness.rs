@@ -22,6 +22,8 @@ use crate::store::directory::Importance;
 use crate::store::memory::{MemoryAccount, MemoryBudget, Pressure, describe_spill_error};
 use crate::store::record_file::RecordFile;
 
+/// The part of a flat graph that cannot spill. The threads of the check share the rest of the memory.
+const GRAPH_BYTES_PER_ENTRY: u64 = 12;
 /// One task loads at least this many entries, so that few blocks of the graph are partly empty.
 const LOAD_TASK_LENGTH: usize = 1 << 14;
 /// A task of wide states ends after this many words instead, because it unpacks all its entries.
@@ -110,7 +112,9 @@ fn load_graph<S: StateSpace>(
     };
     let host = EngineHost::new(destinations, &storage, &[]);
     let entry_count = shards.measure_shards().0.into_iter().sum::<u64>() as usize;
-    let thread_count = round.threads.pool.get_thread_count();
+    let graph_bytes = GRAPH_BYTES_PER_ENTRY * entry_count as u64;
+    let thread_count = (round.threads.pool.get_thread_count())
+        .min(shards.storage.budget.count_fitting_threads(graph_bytes) as usize);
     // Threads that have merged levels keep much free memory, which the graph needs.
     if (shards.owned.iter()).any(|shard| !shard.states.lock().is_warm()) {
         round.threads.pool.stop_threads();

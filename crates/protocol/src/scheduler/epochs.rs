@@ -105,7 +105,7 @@ impl Epochs {
         (self.started_at, self.stop) = (now, None);
         self.survivors = members.iter().copied().collect();
         self.members = members;
-        self.stragglers = StragglerDetector::new(now);
+        self.stragglers.begin_epoch(now);
     }
 
     /// Leaves the run without members.

@@ -22,6 +22,9 @@ const WINDOW_HEARTBEAT_COUNT: u32 = 3;
 const TOLERATED_SHARE: f64 = 0.1;
 /// The debt that a member may have however cheap its eviction is, so that a stall evicts nobody.
 const TOLERATED_SECONDS: f64 = 3.0;
+/// The successor of an evicted owner of most states may have this multiple of its debt. The other members were idle, so
+/// nothing showed that they are faster, and a successor that is slow too shows that all machines are overloaded.
+const SUCCESSOR_DEBT_FACTOR: f64 = 10.0;
 /// A member that computes for less than this share of the time spends its CPU time on random walks.
 const MIN_COMPUTE_SHARE: f64 = 0.05;
 /// Round-trip times below this are never slow.
@@ -72,6 +75,8 @@ pub struct StragglerDetector {
     samples: BTreeMap<WorkerId, Samples>,
     /// The seconds that each member has wasted beyond `TOLERATED_SHARE`.
     debts: BTreeMap<WorkerId, f64>,
+    /// The debt of the last owner of most states that was selected, in any epoch.
+    owner_debt: f64,
 }
 
 impl StragglerDetector {
@@ -80,7 +85,15 @@ impl StragglerDetector {
             window_started_at: now,
             samples: BTreeMap::new(),
             debts: BTreeMap::new(),
+            owner_debt: 0.0,
         }
+    }
+
+    pub fn begin_epoch(&mut self, now: Duration) {
+        *self = Self {
+            owner_debt: self.owner_debt,
+            ..Self::new(now)
+        };
     }
 
     pub fn record_heartbeat(
@@ -123,8 +136,14 @@ impl StragglerDetector {
             let owned_share = count_states(&self.samples[&worker]) / state_count.max(1.0);
             let repeated_seconds =
                 forecast.estimate_repeated_seconds(owned_share * (1.0 - wasted_share));
-            if *debt > max_debt + repeated_seconds && forecast.is_eviction_profitable(wasted_share)
+            let is_main_owner = owned_share > 0.5;
+            let min_debt = f64::from(is_main_owner) * SUCCESSOR_DEBT_FACTOR * self.owner_debt;
+            if *debt > (max_debt + repeated_seconds).max(min_debt)
+                && forecast.is_eviction_profitable(wasted_share)
             {
+                if is_main_owner {
+                    self.owner_debt = *debt;
+                }
                 stragglers.push(worker);
             }
         }
@@ -202,7 +221,14 @@ mod tests {
     /// Returns whether a member that searches alone with `cores` is evicted within a minute, while the
     /// others wait for it and use `idle_cores`.
     fn is_sole_owner_evicted(cores: f64, idle_cores: f64) -> bool {
-        let mut detector = StragglerDetector::new(Duration::ZERO);
+        run_sole_owner(
+            &mut StragglerDetector::new(Duration::ZERO),
+            cores,
+            idle_cores,
+        )
+    }
+
+    fn run_sole_owner(detector: &mut StragglerDetector, cores: f64, idle_cores: f64) -> bool {
         let interval = Duration::from_millis(500);
         let status = RunStatus {
             member_count: 16,
@@ -235,6 +261,16 @@ mod tests {
             }
             !(detector.select_evictions(now, interval, Forecast::new(&status, now))).is_empty()
         })
+    }
+
+    #[test]
+    fn equally_slow_successors_of_a_sole_owner_are_not_evicted_in_turn() {
+        let mut detector = StragglerDetector::new(Duration::ZERO);
+        let evictions = [(); 3].map(|()| {
+            detector.begin_epoch(Duration::ZERO);
+            run_sole_owner(&mut detector, 0.1, 0.0)
+        });
+        assert!(evictions[0] && !evictions[2], "{evictions:?}");
     }
 
     #[test]

@@ -96,3 +96,15 @@ A run went from 1 to 16, 256 and 600 workers. Each step waited for a report of m
 for the newcomers' compilation. Now the second step is 64 times, reports come every 50 ms in an epoch's first second, and
 the only run of a cluster is compiled ahead: by 16 workers after 50 ms, and by all after 250 ms. The step to 16 stays,
 because it is the only evidence that the search parallelizes. None of this was measured on separate machines.
+
+## 200 clients
+
+An earlier test saw the slowest 1% wait 10.6 s at a median of 0.5 s. That no longer reproduces, and its cause was not found; the log and the client's search for a leader have been rewritten since.
+With `load.rs`, 5,000 tiny runs and 8 local workers on an idle machine, three runs each:
+
+| Fault | Mean wait, s | Slowest 1%, s | Ratio |
+|---|---|---|---|
+| None | 0.26 to 0.37 | 0.33 to 0.47 | 1.3 to 1.4 |
+| The leader is killed | 0.33 to 0.53 | 1.9 to 3.3 | 4.6 to 6.2 |
+
+The target is 3. All 200 clients, or 4% of the runs, wait for the election, whose timeout alone is 1.2 s. A member that finds the leader's port closed could campaign at once; that is not built.

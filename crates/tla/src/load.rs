@@ -30,7 +30,7 @@ use crate::resolve::{Formulas, resolve_modules};
 use crate::rewrite::{find_alias, inline_aliases, is_recursive};
 use crate::search_values::{
     assign_level_under_enabled, assign_level_variable, bind_configuration, bind_model_values,
-    check_constants, check_postconditions, declare_level,
+    check_constants, check_order_dependencies, check_postconditions, declare_level,
 };
 use crate::source::is_builtin_source;
 use crate::syntax::ast::Name;
@@ -442,6 +442,7 @@ fn fill_specification(
     if has_level {
         assign_level_variable(specification)?;
     }
+    check_order_dependencies(specification)?;
     check_postconditions(specification)?;
     Ok(std::mem::take(specification))
 }

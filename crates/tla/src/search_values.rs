@@ -259,6 +259,37 @@ pub(crate) fn bind_model_values(specification: &mut Specification) {
     });
 }
 
+/// Refuses what has TLC's meaning only in TLC's own search: `_POSSIBLE` beside a value of the search, and `TLCEval` of a
+/// register, which TLC may evaluate only once.
+pub(crate) fn check_order_dependencies(specification: &Specification) -> Result<()> {
+    let is_ordered = specification.find_order_dependency().is_some();
+    if let Some(possibility) = specification.possibilities.first()
+        && (is_ordered || specification.has_level_variable())
+    {
+        return Err(Diagnostic::unsupported(
+            possibility.formula.span,
+            "_POSSIBLE together with TLCGet or TLCSet",
+        ));
+    }
+    let (ids, is_register) = (
+        specification.find_builtin_definitions("TLCEval"),
+        specification.create_register_test(),
+    );
+    let evaluates_register = |node: &Expr| matches!(&node.kind, ExprKind::Call(id, arguments) if ids.contains(id) && specification.find_used_node(arguments, &is_register).is_some());
+    let bodies = specification
+        .definitions
+        .iter()
+        .map(|it| &it.body)
+        .filter(|_| is_ordered);
+    match specification.find_used_node(bodies, evaluates_register) {
+        Some(node) => Err(Diagnostic::unsupported(
+            node.span,
+            "TLCEval of TLCGet or TLCSet",
+        )),
+        None => Ok(()),
+    }
+}
+
 /// Refuses a postcondition that has an unsupported operator, before the search takes its time.
 pub(crate) fn check_postconditions(specification: &Specification) -> Result<()> {
     if specification.postconditions.is_empty() {

@@ -139,3 +139,11 @@ fn a_possible_predicate_is_hit_or_missed_or_in_doubt() {
         "possibility"
     );
 }
+
+#[test]
+fn tlc_does_not_pass_a_possible_predicate_without_an_initial_state() {
+    let module = format!("{COUNTER}\nNoInit == count \\in {{}}");
+    let config = "INIT NoInit NEXT Next CONSTANT Limit = 9";
+    create_sandbox(&module, config).run_command("tlc Main.tla", 0);
+    create_sandbox(&module, &format!("{config} _POSSIBLE Init")).run_command("tlc Main.tla", 255);
+}

@@ -113,6 +113,12 @@ fn an_effect_is_repeated_as_in_tlc_or_refused() {
         "POSTCONDITION Post",
         0,
     );
+    let cached = create_module("x' = TLCEval(TLCGet(1))");
+    assert_contains(&run_module(&cached, "", 2), "TLCEval of TLCGet");
+    assert_contains(
+        &run_module(&repeated, "_POSSIBLE Init", 2),
+        "_POSSIBLE together",
+    );
     let stale = create_module(r"LET old == TLCGet(1) IN TLCSet(1, old + 1) /\ x' = old");
     assert_contains(&run_module(&stale, "", 2), "a second use");
 }

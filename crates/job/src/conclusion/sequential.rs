@@ -69,7 +69,6 @@ impl Job {
             printed: Some(printed).filter(|it| !it.lines.is_empty()),
             ..result
         };
-        self.check_possibilities(&mut result)?;
         result.apply_doubts();
         Ok(result)
     }

@@ -12,7 +12,7 @@ pub enum Refusal {
     Loading(TlaError),
     /// An `ASSUME` is false or cannot be evaluated.
     Assumption(TlaError),
-    /// The initial predicate is false, and there is no postcondition.
+    /// The initial predicate is false, and there is no postcondition and no `_POSSIBLE`.
     NoInitialState,
     Other,
 }
@@ -31,7 +31,13 @@ pub fn explain_refusal(sources: &Sources, stop: &CancellationToken) -> (Refusal,
     };
     let refusal = match interpreter.check_assumptions() {
         Err(error) => Refusal::Assumption(specification.render_diagnostic(&error)),
-        Ok(()) if specification.postconditions.is_empty() && is_empty() => Refusal::NoInitialState,
+        Ok(())
+            if specification.postconditions.is_empty()
+                && specification.possibilities.is_empty()
+                && is_empty() =>
+        {
+            Refusal::NoInitialState
+        }
         Ok(()) => Refusal::Other,
     };
     (refusal, interpreter.take_output().into_iter().collect())

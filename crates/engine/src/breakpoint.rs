@@ -28,6 +28,11 @@ fn get_step_name(search: &Search, compiled: &CompiledProblem) -> String {
         RoundStep::Inventory => "inventory",
         RoundStep::Seed => "seeding",
         RoundStep::Liveness(check) if check.is_constructing_counterexample() => "counterexample",
+        RoundStep::Liveness(check)
+            if space == "flat" && check.is_building_graph() && !check.is_pruning() =>
+        {
+            "linking"
+        }
         RoundStep::Liveness(check) if check.is_building_graph() => "liveness-graph",
         RoundStep::Liveness(check) if check.is_pruning() => "pruning",
         RoundStep::Liveness(_) if search.ledger.liveness.decided_count < goal_count => {

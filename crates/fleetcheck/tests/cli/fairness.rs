@@ -299,6 +299,26 @@ Symmetry == Permutations(Node)
 }
 
 #[test]
+fn a_deep_fairness_check_ends_on_two_workers() {
+    let module = r"VARIABLES count, phase
+vars == <<count, phase>>
+Step(process) == phase' = [phase EXCEPT ![process] = (@ + 1) % 4] /\ count' = count
+Commit == phase[1] = 3 /\ count < 1000 /\ count' = count + 1 /\ phase' = phase
+Spec == /\ count = 0 /\ phase = [process \in 1..5 |-> 0]
+        /\ [][Commit \/ \E process \in 1..5 : Step(process)]_vars
+        /\ SF_vars(Commit) /\ \A process \in 1..5 : WF_vars(Step(process))
+Live == <>(count = 1000)";
+    let sandbox = Sandbox::new("");
+    sandbox.write_module("Deep", module);
+    sandbox.write_file("Deep.cfg", "SPECIFICATION Spec PROPERTY Live");
+    let command = "check Deep.tla --space flat --local-cluster 2 --full-width --threads 2 --memory-limit 500MiB --json";
+    assert_eq!(
+        sandbox.run_command(command, 0).parse_json()["states"],
+        1_025_024
+    );
+}
+
+#[test]
 fn a_finite_violation_is_found_behind_a_large_level() {
     let sandbox = Sandbox::new("");
     let body = r"VARIABLES count, key, table

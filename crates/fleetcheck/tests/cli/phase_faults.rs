@@ -104,8 +104,9 @@ fn killing_workers_during_the_liveness_phase_keeps_the_schedule() {
         // After the pruning, the flat fixpoint has only two rounds.
         let faults: &[Fault] = match space {
             "flat" => &[
-                ("liveness-graph", 0, &[1, 5, 9]),
+                ("liveness-graph", 0, &[1]),
                 ("pruning", 7, &[14]),
+                ("linking", 0, &[5, 9]),
                 ("goal-fixpoint", 1, &[0, 3, 7, 11, 15]),
             ],
             _ => &[
@@ -149,6 +150,22 @@ fn killing_a_worker_during_a_fixpoint_that_holds_changes_nothing() {
         let log = sandbox.read_file("cluster/node-3/node.log");
         assert_eq!(log.contains("facts of an earlier epoch"), space == "flat");
     }
+}
+
+/// One component of 160,000 states is too large for the pruning, so the property needs stored edges.
+#[test]
+fn killing_workers_during_a_flat_fixpoint_on_edges_that_holds_changes_nothing() {
+    let sandbox = Sandbox::new("");
+    let module = r"VARIABLES x, y, done
+vars == <<x, y, done>>
+Move == ~done /\ UNCHANGED done /\ \E d \in 0..1 : x' = (x + d) % 400 /\ y' = (y + 1 - d) % 400
+Finish == done' = TRUE /\ x' = 0 /\ y' = 0
+Spec == x = 0 /\ y = 0 /\ done = FALSE /\ [][Move \/ Finish]_vars /\ WF_vars(Finish)
+Ends == <>done";
+    sandbox.write_module("Torus", module);
+    sandbox.write_file("Torus.cfg", "SPECIFICATION Spec PROPERTY Ends");
+    let faults: [Fault; 2] = [("linking", 0, &[3]), ("fairness-fixpoint", 0, &[1])];
+    check_faults(&sandbox, ("Torus.tla", 0), "flat", 4, &faults);
 }
 
 #[test]

@@ -62,7 +62,7 @@ fn agrees_with_row(row: &Row, output: &Output) -> bool {
     }
     let result: Value = serde_json::from_str(&output.stdout).unwrap_or_default();
     if row["config"].ends_with(INFINITE_WITHOUT_VIEW) {
-        return result["violation"].is_null() && result["states"] == 37;
+        return output.exit_code == 0 && result["states"] == 37;
     }
     let violation = &result["violation"];
     // TLC counts the states of a trace, of which a failing step has none.

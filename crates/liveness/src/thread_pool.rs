@@ -91,9 +91,11 @@ impl<State: Send> ThreadPool<State> {
         Ok(self.other_threads.as_ref())
     }
 
-    /// Ends the other threads until tasks need them again. An idle thread keeps the free memory
-    /// that it caches, and no other can release it.
-    pub fn stop_threads(&mut self) {
+    /// Ends the other threads until tasks need them again, and drops all states with their unreported results.
+    /// An idle thread keeps the free memory that it caches, and no other can release it. Each buffer of a state
+    /// keeps a page of the allocator resident, which can be many times as large.
+    pub fn discard_states(&mut self) {
+        self.slots.fill_with(Slot::default);
         self.other_threads = None;
     }
 

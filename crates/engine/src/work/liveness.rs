@@ -115,10 +115,6 @@ fn load_graph<S: StateSpace>(
     let graph_bytes = GRAPH_BYTES_PER_ENTRY * entry_count as u64;
     let thread_count = (round.threads.pool.get_thread_count())
         .min(shards.storage.budget.count_fitting_threads(graph_bytes) as usize);
-    // Threads that have merged levels keep much free memory, which the graph needs.
-    if (shards.owned.iter()).any(|shard| !shard.states.lock().is_warm()) {
-        round.threads.pool.stop_threads();
-    }
     let nodes = space.create_nodes(
         round
             .threads
@@ -126,6 +122,10 @@ fn load_graph<S: StateSpace>(
             .iterate_states()
             .map(|it| &mut it.context),
     )?;
+    // Threads that have merged levels keep much free memory, which the graph needs.
+    if (shards.owned.iter()).any(|shard| !shard.states.lock().is_warm()) {
+        round.threads.pool.discard_states();
+    }
     let member = Member::new(nodes, thread_count, entry_count, facts, &host);
     round.visit_shards(|state, shard| {
         shard.states.lock().spill_if_over_budget(&mut state.context)
@@ -170,8 +170,8 @@ fn load_graph<S: StateSpace>(
     round.visit_shards(|state, shard| {
         shard.states.lock().spill_if_over_budget(&mut state.context)
     })?;
-    // The check has a pool of its own, with larger stacks.
-    round.threads.pool.stop_threads();
+    // The check has a pool of its own, with larger stacks. The buffers of the search are not charged.
+    round.threads.pool.discard_states();
     Ok(LivenessGraph { member, storage })
 }
 

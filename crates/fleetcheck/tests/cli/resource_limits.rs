@@ -30,15 +30,24 @@ fn the_liveness_graph_of_wide_states_spills() {
     assert_state_count(model, "--space flat --memory-limit 160MiB", 8191);
 }
 
-#[test]
-fn the_threads_of_a_search_leave_their_memory_to_its_liveness_check() {
+#[track_caller]
+fn assert_bit_flips_verified(options: &str) {
     let sandbox = Sandbox::new(
         "var bits: array [0 .. 20] of boolean; startstate clear bits; end;
          ruleset index: 0 .. 20 do fair rule bits[index] := !bits[index]; end; end;
          liveness bits[0] leadsto !bits[0];",
     );
-    let result = sandbox.check_model("--threads 5 --space flat --memory-limit 64MiB", 0);
-    assert_eq!(result["states"], 1 << 21);
+    assert_eq!(sandbox.check_model(options, 0)["states"], 1 << 21);
+}
+
+#[test]
+fn the_threads_of_a_search_leave_their_memory_to_its_liveness_check() {
+    assert_bit_flips_verified("--threads 5 --space flat --memory-limit 64MiB");
+}
+
+#[test]
+fn the_buffers_of_a_search_are_freed_before_its_liveness_check() {
+    assert_bit_flips_verified("--threads 5 --space flat --memory-limit 56MiB");
 }
 
 #[test]

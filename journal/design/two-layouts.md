@@ -36,6 +36,28 @@ the next search first finds four times as many state by state.
 Screening on submodels rejected Hermes and Notebook, which gain 2 times or more on sets, so a prepared model always gets a contest. That costs
 exactly-once and Elasticsearch's consensus about 0.4 s each. The early levels of the latter look like those of Hermes, and it ends at 123,000 states.
 
+## Forecasts that were too high
+
+Once bags ran on sets and long searches moved without a probe, two short searches took two to three times as long as in the flat space. Both had a budget from a wrong forecast.
+
+- Raft to depth 10 expected 40 times its states before its last level, which is not expanded, and prepared sets. The forecast now ends at `--max-depth`.
+- `models/Commit.tla` with 3 processes and 4 documents expected 10.8 times its first 120,000 states, where 4.4 was right. The parabola gave 5.5. It now limits the budget if its peak is at most a third of
+  the levels ahead, and the other forecast is below its maximum. Without the second condition, `Notebook_large` would get 3.9 where 564 is right.
+
+Processor seconds on one thread, with development builds on a heavily loaded machine. Each row shows one of the two changes.
+
+| Model | Before | After | `--space flat` |
+|---|---|---|---|
+| Raft | 4.7, 5.6 | 2.0, 2.0, 2.1 | Not measured |
+| Commit | 8.2, 9.5, over 14.5 | 3.3, 3.4, 3.4, 5.0 | 3.2, 3.5, 3.7 |
+
+The run of 5.0 s was slowed so much that the share of its age paid for the preparation. The limit of a third was chosen on five models: Commit's peak was 0.30 ahead, and that of `Notebook_medium`, which gains from sets, 0.38.
+The tentative move keeps the higher forecast, because on several threads it is decided at later levels, where the parabola gave a third to half of Notebook's remainder.
+
+What failed: requiring faster submodels for a shorter remainder. Commit's submodels gave 21,000 to 194,000 states a second, so 2 of 4 runs still moved, and the others still paid for the preparation.
+
+Not fixed: `Notebook_symmetry` moves to sets and took 12 to 22 s, against 11.5 s in the flat space. Its early levels equal those of `Notebook_medium` in shape.
+
 ## Counterexamples
 
 Timing now selects the layout, and the least state of a level depends on the layout.

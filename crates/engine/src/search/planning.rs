@@ -5,7 +5,7 @@ use std::time::Duration;
 use fleetcheck_sets::{Plan, SetError, compute_rate_divisor};
 use serde::{Deserialize, Serialize};
 
-use super::forecast::estimate_steady_growth;
+use super::forecast::{estimate_low_growth, estimate_steady_growth};
 use super::ledger::Ledger;
 use super::merge::Merge;
 use super::placement::Capacity;
@@ -224,7 +224,7 @@ impl PlanningSchedule {
                 + self.planning_seconds,
             planning_seconds: self.planning_seconds,
             learned_growth: (problem.set_model.as_ref())
-                .map_or(0.0, |_| estimate_steady_growth(ledger)),
+                .map_or(0.0, |_| estimate_steady_growth(ledger, problem.max_depth)),
             is_learning: problem.model.has_learner(),
             lag_count: self.lag_count,
             shortage_count: self.shortage_count,
@@ -302,7 +302,7 @@ impl PlanningSchedule {
         self.is_trial_due(ledger, problem).then(|| {
             let age = ledger.elapsed_micros as f64 / 1e6;
             let max_age = MAX_SECONDS_PER_STATE * ledger.total.count as f64;
-            let remainder = estimate_steady_growth(ledger) * age.min(max_age);
+            let remainder = estimate_low_growth(ledger, problem.max_depth) * age.min(max_age);
             Duration::from_secs_f64(TRIAL_AGE_SHARE * age + TRIAL_REMAINDER_SHARE * remainder)
         })
     }

@@ -47,6 +47,7 @@ struct Driver {
     state: Mutex<State>,
     backend: EngineBackend,
     tick_interval_shortened: Notify,
+    session_closed: Notify,
     /// What the leader of the current session has last reported.
     log_status: watch::Sender<Option<LogStatus>>,
 }
@@ -96,6 +97,7 @@ impl WorkerHandle {
             }),
             backend,
             tick_interval_shortened: Notify::new(),
+            session_closed: Notify::new(),
             log_status: watch::Sender::new(None),
         });
         tasks.spawn(session::maintain_session(driver.clone()));
@@ -110,11 +112,17 @@ impl WorkerHandle {
 
     /// Tells the leader that this process is about to exit, and returns once it is drained, or cannot be.
     pub async fn leave_cluster(&self) {
-        let mut log_status = self.watch_log_status();
-        if let Some(session) = &self.0.state.lock().session {
-            session.send_message(WorkerMessage::Leaving);
-        }
-        match tokio::time::timeout(DRAIN_TIMEOUT, log_status.wait_for(Option::is_none)).await {
+        // The next session can open before this task runs, so the log status may never be seen as `None`.
+        let session_closed = self.0.session_closed.notified();
+        let has_session = (self.0.state.lock().session.as_ref())
+            .inspect(|session| session.send_message(WorkerMessage::Leaving))
+            .is_some();
+        let drain = async {
+            if has_session {
+                session_closed.await;
+            }
+        };
+        match tokio::time::timeout(DRAIN_TIMEOUT, drain).await {
             Ok(_) => tracing::info!("left the cluster"),
             Err(_) => tracing::warn!(
                 "the drain took over {DRAIN_TIMEOUT:?}; other workers repeat what was not copied"

@@ -51,6 +51,7 @@ fn close_session(driver: &Arc<Driver>) {
         state.machine.handle_session_closed();
     });
     driver.log_status.send_replace(None);
+    driver.session_closed.notify_waiters();
 }
 
 /// Returns `address`, with the source address of the route to `leader` in place of an unspecified host.

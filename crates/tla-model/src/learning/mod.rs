@@ -9,8 +9,8 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use fleetcheck_model::{
-    CancellationToken, DecisionTrees, Learner, LearningError, SharedTree, announce_allocation,
-    poll_memory,
+    CancellationToken, DecisionTree, DecisionTrees, Learner, LearningError, SharedTree,
+    announce_allocation, poll_memory,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -425,7 +425,20 @@ impl Learner for TreeLearner {
         let cell_count = runner.get_forest().count_cells();
         announce_allocation((cell_count - self.exported.len()) * size_of::<Option<SharedTree>>());
         if stop.is_cancelled() {
-            return DecisionTrees::default();
+            // An empty list would say that the model has no step.
+            let [rules, invariants, predicates, constraints] =
+                list_exported_tasks(tasks).map(|list| {
+                    list.map(|_| SharedTree(DecisionTree::Unknown.into()))
+                        .collect()
+                });
+            return DecisionTrees {
+                rules,
+                invariants,
+                predicates,
+                constraints,
+                excluded_rules: tasks.excluded_rules.clone(),
+                ..DecisionTrees::default()
+            };
         }
         self.exported.resize(cell_count, None);
         let word_count = runner.evaluator.reader.get_layout().word_count;

@@ -144,4 +144,5 @@ The third fix to one mechanism starts with a review of its design note.
 | [Benchmark](design/benchmark.md) | Peers in their best modes, on unlike models |
 | [Baseline](design/baseline.md) | Alternating runs against earlier commits |
 | [Where the time goes](design/where-the-time-goes.md) | The phases and long tails of the main job on 500 machines, against the limit |
+| [Measurements before version 0.4](design/measurements-before-version-0-4.md) | The figures of earlier versions, of clusters and of other checkers, and the first baseline against this version |
 | [Roofline](design/roofline.md) | The least cost of a state on one node |

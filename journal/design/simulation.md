@@ -37,7 +37,7 @@ The last needs a race after two counters are both high.
 
 Those edits were not kept. `benches/defects.toml` has them rewritten from these descriptions, so their details differ, and nine more.
 Nine served for tuning, and 13 were held out. The held-out ones ran once with 4 seeds before the [second tuning](#the-second-tuning), to see that
-they can be found, and then only after it. [Performance](../../docs/performance.md#simulation) has their results.
+they can be found, and then only after it. [Measurements before version 0.4](measurements-before-version-0-4.md#simulation) has their results.
 
 ## Choosing a step
 

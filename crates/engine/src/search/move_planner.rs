@@ -9,9 +9,9 @@ use super::Search;
 use super::balance::MIN_GROWTH_FOR_MOVES;
 use super::forecast::estimate_growth;
 use super::load::Effort;
-use super::merge::Merge;
 use super::position::WHOLE;
 use super::report::MemberInventory;
+use super::shard_report::{ShardReport, ShardSize};
 use super::step::LevelStep;
 use crate::Tuning;
 
@@ -45,34 +45,6 @@ const IDLE_SPEED_GROWTH: f64 = 1.2;
 const SLOW_SPEED_RANGE: (f64, f64) = (0.6, 0.88);
 /// Unless most members have expanded for this long, one stall looks like a slow member.
 const MIN_TIMED_MICROS: u64 = 50_000;
-
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct ShardSize {
-    pub recent_entry_count: u64,
-    pub entry_count: u64,
-    /// Its owner has yet to build its visited set.
-    pub is_warming: bool,
-}
-
-/// What the members report in a commit.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct ShardReport {
-    /// By index in the map.
-    pub sizes: Vec<(u32, ShardSize)>,
-    /// Of each member, in the last piece.
-    pub efforts: Vec<(u32, Effort)>,
-    /// Of all members, for the shards that they have warmed while they waited.
-    pub warming: Effort,
-}
-
-impl Merge for ShardReport {
-    fn merge(&mut self, other: Self) {
-        self.sizes.extend(other.sizes);
-        self.efforts.extend(other.efforts);
-        self.warming.entry_count += other.warming.entry_count;
-        self.warming.micros += other.warming.micros;
-    }
-}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MovePlanner {

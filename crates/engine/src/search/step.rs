@@ -5,8 +5,8 @@ use std::ops::Range;
 use fleetcheck_liveness::Check;
 use serde::{Deserialize, Serialize};
 
-use super::distribution::PartsDelivery;
 use super::numbering::{Numbering, RankPhase};
+use super::parts_delivery::PartsDelivery;
 use super::position::WHOLE;
 use crate::Summary;
 

@@ -10,10 +10,10 @@ use parking_lot::Mutex;
 
 use super::audited_parts::AuditedParts;
 use crate::Hook;
-use crate::search::move_planner::ShardSize;
 use crate::search::position::Position;
 use crate::search::report::ChainInventory;
 use crate::search::shard_map::{ChainId, ShardMap};
+use crate::search::shard_report::ShardSize;
 use crate::space::StateSpace;
 use crate::store::chunk::ChunkSlice;
 use crate::store::{OwnedShard, Storage};

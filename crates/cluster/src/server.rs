@@ -319,6 +319,7 @@ impl Server {
     }
 
     async fn get_status(&self) -> Result<Response, RequestError> {
+        let members = self.member.probe_members().await;
         self.member.confirm_leadership().await?;
         let leader = self.member.watch_leader().borrow().clone();
         let (state, live) = (self.get_state(), self.read_live_status(None).await?);
@@ -326,7 +327,7 @@ impl Server {
             leader: leader.ok_or(ProposeError::NotLeader)?,
             build_id: self.member.get_build_id().to_owned(),
             is_paused: state.is_paused,
-            members: self.member.list_members(),
+            members,
             queue: state
                 .queue
                 .iter()

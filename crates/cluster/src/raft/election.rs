@@ -8,6 +8,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::election_timer::ElectionTimer;
+use super::leader_exit::detect_leader_exit;
 use super::messages::{PollResponse, Reply, Request};
 use super::poll::{Decision, Poll};
 use super::recovery::Recovery;
@@ -27,6 +28,7 @@ pub async fn run_elections(replica: &Replica) -> anyhow::Error {
             biased;
             () = replica.campaign_requested.notified() => {}
             () = timer.wait_for_turn() => {}
+            () = detect_leader_exit(replica) => continue,
         }
         let is_abstaining = replica.leadership.get_contact().abstains_until > Some(Instant::now());
         if replica.create_poll_response().leader.is_none()

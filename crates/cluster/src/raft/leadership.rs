@@ -74,6 +74,17 @@ impl Leadership {
         }
     }
 
+    /// Counts the leader of `term` as silent for `failure_timeout`, unless a later one has been heard.
+    pub fn record_exit(&self, term: u64, failure_timeout: Duration) {
+        let mut contact = self.contact.lock();
+        if contact.term == Some(term)
+            && let Some(time) = Instant::now().checked_sub(failure_timeout)
+        {
+            contact.heard_at = contact.heard_at.min(time);
+            self.publish_leader(None);
+        }
+    }
+
     pub fn postpone_candidacy(&self) {
         self.contact.lock().postponed_at = Some(Instant::now());
     }

@@ -70,7 +70,7 @@ pub async fn wait_for_reply<T>(
 }
 
 pub struct Links {
-    network: Arc<dyn Connector>,
+    pub network: Arc<dyn Connector>,
     addresses: HashMap<NodeId, String>,
     /// Indexed by [`Message::is_large`].
     by_node: [Mutex<HashMap<NodeId, Link>>; 2],

@@ -1,9 +1,13 @@
 //! The members as the leader sees them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
+use tokio::time::timeout;
 
+use super::messages::{Reply, Request};
 use super::replica::Replica;
 use crate::NodeId;
 use crate::api::MemberStatus;
@@ -11,6 +15,29 @@ use crate::config::NodeConfig;
 
 /// A member that lacks more entries than this is not caught up.
 const MAX_LAG: u64 = 2;
+
+/// Like [`list_members`], but a member whose process has exited or restarted since its last heartbeat is
+/// not caught up. A silent member keeps its state until its lease ends.
+pub async fn probe_members(replica: &Replica) -> Vec<MemberStatus> {
+    let message = &replica.transport.create_message(Request::Poll(None));
+    let probe_member = async |node| {
+        let call = replica.call(node, message.clone(), replica.timing.lease);
+        match timeout(replica.timing.heartbeat, call).await {
+            Ok(Some(Reply::Poll(response))) if response.is_confirmed => None,
+            Ok(_) => Some(node),
+            Err(_) => None,
+        }
+    };
+    let peers = (list_members(replica).into_iter())
+        .filter(|member| member.is_current() && member.node_id != replica.node_id);
+    let probes = Vec::from_iter(peers.map(|member| probe_member(member.node_id)));
+    let stale_nodes = BTreeSet::from_iter(join_all(probes).await.into_iter().flatten());
+    let mut members = list_members(replica);
+    for member in &mut members {
+        member.is_caught_up &= !stale_nodes.contains(&member.node_id);
+    }
+    members
+}
 
 /// Unless `replica` leads, no other member is up.
 pub fn list_members(replica: &Replica) -> Vec<MemberStatus> {

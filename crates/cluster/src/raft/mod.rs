@@ -10,6 +10,7 @@ pub mod fuzzing;
 mod handover;
 mod history;
 mod history_guard;
+mod leader_exit;
 mod leader_monitor;
 mod leadership;
 mod legacy_log;
@@ -149,8 +150,8 @@ impl LogMember {
     }
 
     /// Returns the members as this node sees them, which is accurate only while it leads.
-    pub fn list_members(&self) -> Vec<MemberStatus> {
-        member_status::list_members(&self.replica)
+    pub async fn probe_members(&self) -> Vec<MemberStatus> {
+        member_status::probe_members(&self.replica).await
     }
 
     /// Whether this node has an entry, in its own log or in that of an earlier release.

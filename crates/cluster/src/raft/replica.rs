@@ -77,6 +77,8 @@ pub struct Replica {
     pub legacy_log: Option<LegacyLog>,
     /// Makes this node campaign without waiting for its timer, unless it hears a leader.
     pub campaign_requested: Notify,
+    /// A connection that carried the requests of a leader has closed, and all of them have been answered.
+    pub leader_connection_closed: Notify,
     pub bootstrap_requested_at: Mutex<Option<Instant>>,
     warned_at: Mutex<Option<Instant>>,
     /// The workers that have a session with this node's scheduler, while it leads.
@@ -135,6 +137,7 @@ impl Replica {
             runs,
             legacy_log,
             campaign_requested: Notify::new(),
+            leader_connection_closed: Notify::new(),
             bootstrap_requested_at: Mutex::default(),
             warned_at: Mutex::default(),
             connected_workers: Mutex::default(),

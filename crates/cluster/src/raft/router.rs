@@ -56,7 +56,7 @@ fn is_penalized(times: &HashMap<NodeId, Instant>, node: NodeId) -> bool {
 
 pub struct RelayRouter {
     pub links: Arc<Links>,
-    uses_relays: bool,
+    pub uses_relays: bool,
     routes: Arc<Mutex<Routes>>,
     calls: mpsc::UnboundedSender<Call>,
 }

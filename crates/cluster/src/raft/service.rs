@@ -60,13 +60,16 @@ impl LogService {
         });
         let (mut reader, mut writer) = split_into_frames(Box::new(stream), MAX_FRAME_BYTES);
         let (replies, mut receiver) = mpsc::unbounded_channel();
+        let mut is_from_leader = false;
         let receive_calls = async {
             let mut received_at = Instant::now();
             while received_at.elapsed() < IDLE_TIMEOUT {
                 let frame = timeout(PROGRESS_INTERVAL, reader.receive_message()).await;
                 match (frame, has_new_bytes.swap(false, Ordering::Relaxed)) {
                     (Ok(frame), _) => {
-                        tokio::spawn(self.clone().answer_frame(frame?, replies.clone()));
+                        let frame: CallFrame = frame?;
+                        is_from_leader |= frame.message.leader.is_some();
+                        tokio::spawn(self.clone().answer_frame(frame, replies.clone()));
                     }
                     (Err(_), true) => _ = replies.send(Vec::new()),
                     (Err(_), false) => continue,
@@ -81,11 +84,18 @@ impl LogService {
             }
             Ok(())
         };
-        tokio::select! {
+        let result = tokio::select! {
             biased;
             result = send_replies => result,
             result = receive_calls => result,
+        };
+        if is_from_leader {
+            drop((replies, reader, writer));
+            // A request that is still being answered would renew the lease.
+            while receiver.recv().await.is_some() {}
+            self.replica.leader_connection_closed.notify_one();
         }
+        result
     }
 
     async fn answer_frame(

@@ -63,6 +63,7 @@ fn assert_other_build_is_idle(replaced_ids: &[&str], holds_log: bool) {
     assert_eq!(result["worker_states"].as_array().unwrap().len(), 1);
 
     drop(other_node);
+    wait_until(|| !cluster.get_status().members[4].is_current());
     cluster.restart_node(4);
     wait_until(|| cluster.get_status().members[4].is_current());
     assert_eq!(cluster.get_status().members[4].other_build, None);

@@ -8,6 +8,7 @@ use openraft::async_runtime::WatchReceiver;
 use super::{World, create_node, format_host};
 use crate::NodeId;
 use crate::config::Role;
+use crate::raft::member_status::list_members;
 
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(40);
 
@@ -350,5 +351,46 @@ fn a_wiped_member_is_not_current_after_the_next_heartbeat() {
     world.observations.borrow_mut().stalled_node = Some(follower);
     world.restart_node(follower, None);
     world.advance_time(leader.replica.timing.lease / 2);
-    assert!(!leader.list_members()[follower as usize].is_current());
+    assert!(!list_members(&leader.replica)[follower as usize].is_current());
+}
+
+#[test]
+fn a_member_is_not_current_in_the_first_status_after_its_exit() {
+    let mut world = World::with_nodes(3);
+    world.wait_for_recovery();
+    world.pause_clients();
+    let follower = (world.find_leader() + 1) % 3;
+    let (exit_sender, exit) = tokio::sync::oneshot::channel();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    world.observations.borrow_mut().leader_task = Some(Box::new(|leader| {
+        Box::pin(async move {
+            exit.await.unwrap();
+            _ = sender.send((list_members(&leader.replica), leader.probe_members().await));
+        })
+    }));
+    world.wait_until(|world| world.observations.borrow().leader_task.is_none());
+    world.simulation.crash(format_host(follower));
+    exit_sender.send(()).unwrap();
+    world.advance_time(Duration::from_secs(1));
+    let (listed, probed) = receiver.try_recv().unwrap();
+    assert!(listed.iter().all(|member| member.is_current()));
+    for member in probed {
+        assert_eq!(member.is_current(), member.node_id != follower);
+    }
+}
+
+#[test]
+fn a_leader_that_exits_is_replaced_before_its_lease_would_end() {
+    check_seeds(4, |seed, _| {
+        let mut world = World::with_seed(seed, 5);
+        world.wait_for_recovery();
+        world.pause_clients();
+        let leader = world.find_leader();
+        let timing = world.get_member(leader).replica.timing.clone();
+        world.observations.borrow_mut().exited_node = Some(leader);
+        world.restart_node(leader, None);
+        world.advance_time(timing.lease - timing.heartbeat);
+        let members = &world.observations.borrow().members;
+        assert!(members.values().any(|member| member.is_leader()));
+    });
 }

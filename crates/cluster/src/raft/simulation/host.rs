@@ -105,6 +105,8 @@ pub struct Observations {
     pub has_bootstrap_file: bool,
     /// The nodes that have stopped because of a fork. If it is `None`, that fails the test.
     pub forked_nodes: Option<Vec<NodeId>>,
+    /// The node whose process does not start, so that its host refuses connections.
+    pub exited_node: Option<NodeId>,
     /// The node whose disk completes no task.
     pub stalled_node: Option<NodeId>,
     /// The time that each disk task of a node takes.
@@ -134,6 +136,9 @@ pub async fn run_host(
     config: ClusterConfig,
     observations: Rc<RefCell<Observations>>,
 ) -> turmoil::Result {
+    if observations.borrow().exited_node == Some(node) {
+        return std::future::pending().await;
+    }
     let (disk, mut tasks) = Disk::new(Store::open(&log_path, "test")?);
     let (store, faults) = (disk.store.clone(), observations.clone());
     tokio::task::spawn_local(async move {

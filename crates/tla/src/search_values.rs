@@ -42,18 +42,34 @@ impl Specification {
         roots: impl IntoIterator<Item = &'a Expr>,
         predicate: impl Fn(&Expr) -> bool,
     ) -> Option<&'a Expr> {
+        self.find_reachable_node(roots, predicate, false)
+    }
+
+    /// The same, but with `enters_messages` it looks into messages too, which can have effects.
+    pub(crate) fn find_reachable_node<'a>(
+        &'a self,
+        roots: impl IntoIterator<Item = &'a Expr>,
+        predicate: impl Fn(&Expr) -> bool,
+        enters_messages: bool,
+    ) -> Option<&'a Expr> {
         let print_ids = self.find_builtin_definitions("PrintT");
         let (mut pending, mut entered) = (Vec::from_iter(roots), HashSet::new());
         while let Some(node) = pending.pop() {
             match &node.kind {
                 _ if predicate(node) => return Some(node),
-                ExprKind::Builtin(Builtin::Assert, operands) => pending.push(&operands[0]),
-                ExprKind::Builtin(Builtin::Print, operands) => pending.push(&operands[1]),
+                ExprKind::Builtin(Builtin::Assert, operands) if !enters_messages => {
+                    pending.push(&operands[0])
+                }
+                ExprKind::Builtin(Builtin::Print, operands) if !enters_messages => {
+                    pending.push(&operands[1])
+                }
                 kind => {
                     if let ExprKind::Call(id, _) = kind {
                         pending.extend(entered.insert(*id).then(|| &self.definitions[*id].body));
                     }
-                    if !matches!(kind, ExprKind::Call(id, _) if print_ids.contains(id)) {
+                    if enters_messages
+                        || !matches!(kind, ExprKind::Call(id, _) if print_ids.contains(id))
+                    {
                         node.visit_children(|child| pending.push(child));
                     }
                 }
@@ -154,7 +170,7 @@ impl Specification {
             let is_constant = original.level == Level::Constant && original.parameters.is_empty();
             if is_constant
                 && self
-                    .find_used_node([&original.body], &is_register)
+                    .find_reachable_node([&original.body], &is_register, true)
                     .is_some()
             {
                 definition.level = Level::State;

@@ -147,3 +147,21 @@ View == x
 Post == TLCGet("stats").diameter = 2 /\ TLCGet("distinct") = 2"#;
     run_module(module, "VIEW View PROPERTY Finishes POSTCONDITION Post", 0);
 }
+
+#[test]
+fn a_constant_definition_writes_a_register_in_its_message_at_each_use() {
+    for call in ["PrintT(Increment)", "Print(Increment, TRUE)"] {
+        let module = format!(
+            "EXTENDS Naturals, TLC
+VARIABLE x
+Init == x = 0 /\\ TLCSet(1, 0)
+Increment == TLCSet(1, TLCGet(1) + 1)
+Report == {call}
+Next == x < 5 /\\ x' = x + 1 /\\ Report
+IsSmall == x >= 0 /\\ TLCGet(1) < 3"
+        );
+        let config = "INIT Init NEXT Next INVARIANT IsSmall CHECK_DEADLOCK FALSE";
+        let output = create_sandbox(&module, config).run_command("check Main.tla --json", 1);
+        assert_eq!(output.parse_json()["violation"]["property"], "IsSmall");
+    }
+}

@@ -46,7 +46,7 @@ impl Execution<'_> {
             let thread_count = (!is_remote).then_some(core_count / concurrent_count);
             self.execute_together(concurrent_count, thread_count, |index, report| {
                 let must_continue = match (report.status, &report.result) {
-                    (_, Some(result)) if result.is_in_doubt => false,
+                    (_, Some(result)) if result.is_in_doubt || result.has_missed_cover() => false,
                     (CaseStatus::Incomplete, _) => self.stop.get_reason().is_none(),
                     (_, result) => result.as_ref().is_some_and(|result| !result.saved),
                 };

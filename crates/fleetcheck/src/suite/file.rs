@@ -135,6 +135,8 @@ pub fn select_runs(
     let outcomes = (entries.iter().zip(1..))
         .map(|it| load_entry(it).with_context(|| format!("run {:?}", it.0.name)))
         .collect_vec();
+    let data_files = (outcomes.iter().flatten().flatten()).flat_map(|case| &case.data_files);
+    input_paths.extend(data_files.map(|file| PathBuf::from(&file.name)).unique());
     let cases = (outcomes.into_iter().flatten_ok().try_collect()).and_then(|cases: Vec<_>| {
         ensure!(!cases.is_empty(), "no run name contains {filter:?}");
         Ok(cases)
@@ -291,7 +293,9 @@ impl Entry {
             (self.constants.iter()).map(|(name, value)| (name.clone(), format_value(value)));
         let mut spec = RunSpec::clone(&entry_spec);
         spec.assign_constants(&constants.chain(point.constants.clone()).collect_vec())?;
+        spec.modules.retain(|file| !file.is_module());
         Ok(Case {
+            data_files: spec.modules,
             constants: spec.constants,
             environment: spec.environment,
             artifact_stem,

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fleetcheck_job::{PropertyKind, RunResult, RunSpec, Verdict, Violation};
+use fleetcheck_job::{PropertyKind, RunResult, RunSpec, SourceFile, Verdict, Violation};
 use itertools::Itertools;
 
 use crate::exit::ExitStatus;
@@ -27,11 +27,12 @@ pub struct Case {
     pub point: sweep::Point,
     /// The expected or estimated number of states, or 0.
     pub estimated_states: u64,
-    /// The specification of the entry, without constants and environment.
+    /// The specification of the entry, without constants, environment and data files.
     pub entry_spec: Arc<RunSpec>,
     /// Those of the entry and of `point`.
     pub constants: std::collections::BTreeMap<String, String>,
     pub environment: fleetcheck_job::Environment,
+    pub data_files: Vec<SourceFile>,
     pub deadline: Option<Duration>,
     pub expectation: Expectation,
 }
@@ -41,6 +42,7 @@ impl Case {
         let mut spec = RunSpec::clone(&self.entry_spec);
         spec.constants.clone_from(&self.constants);
         spec.environment.clone_from(&self.environment);
+        spec.modules.extend_from_slice(&self.data_files);
         spec
     }
 }
@@ -155,6 +157,11 @@ impl Expectation {
         let is_tolerated_miss = violation.is_none() && result.violation.is_some();
         if is_tolerated_miss && self.verdict == Verdict::Witness {
             return (CaseStatus::Passed, headline);
+        }
+        let doubt_names = result.list_unsettled_doubts().join(",");
+        if is_tolerated_miss && !doubt_names.is_empty() {
+            let message = format!("a doubt is unsettled ({doubt_names}). {headline}");
+            return (CaseStatus::Incomplete, message);
         }
         let verdict = match violation {
             None if !has_all_walks => Verdict::Verified,

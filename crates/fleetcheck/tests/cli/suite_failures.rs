@@ -1,5 +1,6 @@
 //! Suites that end early, and the selection and judgement of the runs of a sweep.
 
+use crate::doubts::{create_sandbox, write_suite};
 use crate::support::{COUNTER, Sandbox, assert_contains};
 
 const HEADER: &str = "version = 1\n[[run]]\nname = 'counter'\n";
@@ -93,4 +94,41 @@ fn filter_that_matches_a_name_ignores_the_values_of_sweeps() {
         [[run]]\nname = 'K6'\nmodel = 'model.m'\nverdict = 'verified'";
     let output = create_suite(COUNTER, keys).run_command("suite suite.toml --filter 6", 0);
     assert_contains(&output.stdout, "1 passed");
+}
+
+#[test]
+fn a_tolerated_cover_does_not_hide_a_doubt() {
+    let module = r"EXTENDS Naturals
+CONSTANT N
+VARIABLE f
+Init == f = [i \in 1..N |-> 0]
+Next == f' = [f EXCEPT ![2] = 1]
+Hit == \E i \in 1..N : f[i] = 1";
+    let sandbox = create_sandbox(module, "CONSTANT N = 2 INIT Init NEXT Next _POSSIBLE Hit");
+    let keys = "sweep = { N = [1, 2] }\nsmall_bounds_may_miss_covers = true";
+    write_suite(&sandbox, keys);
+    let output = sandbox.run_command(COMMAND, 3);
+    assert_contains(&output.stdout, "a doubt is unsettled (missing-key)");
+    write_suite(&sandbox, &format!("{keys}\nallow = ['missing-key']"));
+    sandbox.run_command(COMMAND, 0);
+}
+
+#[test]
+fn each_combination_of_a_sweep_reads_its_own_json_file() {
+    let module = r"EXTENDS Json
+CONSTANT Name
+VARIABLE x
+Init == x = JsonDeserialize(Name).value
+Next == UNCHANGED x
+IsOne == x = 1";
+    let config = r#"CONSTANT Name = "a.json" INIT Init NEXT Next INVARIANT IsOne"#;
+    let sandbox = create_sandbox(module, config);
+    write_suite(&sandbox, r#"sweep = { Name = ['"a.json"', '"b.json"'] }"#);
+    sandbox.write_file("a.json", r#"{"value": 1}"#);
+    for (value, expected_exit_code) in [(1, 0), (2, 1)] {
+        sandbox.write_file("b.json", format!(r#"{{"value": {value}}}"#));
+        sandbox.run_command(COMMAND, expected_exit_code);
+    }
+    sandbox.run_command("suite suite.toml --junit b.json", 2);
+    assert_eq!(sandbox.read_file("b.json"), r#"{"value": 2}"#);
 }

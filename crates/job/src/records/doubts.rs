@@ -47,9 +47,15 @@ impl RunResult {
         list_names(&self.doubts, false)
     }
 
+    /// Whether the search has finished, and its only violation is a cover that was never hit.
+    pub fn has_missed_cover(&self) -> bool {
+        (self.violation.as_ref()).is_some_and(|it| it.kind == PropertyKind::Cover)
+    }
+
     /// Makes the result of a finished search incomplete if it is verified and has an unsettled doubt.
     pub(crate) fn apply_doubts(&mut self) {
-        if self.violation.is_some() {
+        // A suite may accept a missed cover as verified.
+        if self.violation.is_some() && !self.has_missed_cover() {
             // The other doubts can explain a violation, or qualify a witness.
             (self.doubts).retain(|doubt| doubt.name != DoubtName::ConstrainedLiveness);
             // How far beyond the violation the model was evaluated depends on timing.

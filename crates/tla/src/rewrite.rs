@@ -49,6 +49,10 @@ pub(crate) fn list_effective_callees<'a>(
             ExprKind::Call(id, arguments) => {
                 let callee = &definitions[*id];
                 pending.extend(callees.insert(*id).then_some(&callee.body));
+                // Such a body is replaced later, by code that uses the arguments.
+                if matches!(callee.body.kind, ExprKind::Builtin(Builtin::Unsupported, _)) {
+                    pending.extend(arguments);
+                }
                 bindings.extend(callee.parameters.iter().zip(arguments));
             }
             ExprKind::Let(locals, body) => {

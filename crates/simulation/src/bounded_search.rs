@@ -89,7 +89,7 @@ impl BoundedSearch {
 
     /// Checks the safety properties through the `max_depth` of the problem, without identifying any
     /// states. An engine must have checked the start states that a constraint excludes.
-    pub fn check_safety(mut self) -> SearchOutcome {
+    pub fn check_safety(&mut self) -> SearchOutcome {
         let (mut tree, problem) = (self.create_tree().0, self.stepper.problem.clone());
         let mut is_complete = true;
         while self.is_within_bounds(&tree) {
@@ -115,6 +115,11 @@ impl BoundedSearch {
             is_complete = false;
         }
         SearchOutcome::Undecided
+    }
+
+    /// See [`fleetcheck_model::Expander::take_remarks`].
+    pub fn take_remarks(&mut self) -> Vec<String> {
+        self.stepper.expander.take_remarks()
     }
 
     fn visit_state(&mut self, tree: &mut SearchTree, index: usize) -> Result<(), Ending> {

@@ -106,3 +106,27 @@ fn a_search_that_stops_at_a_violation_has_checked_no_other_property() {
     assert_eq!(result["properties_checked"], expected);
     assert_eq!(result["properties_not_checked"][0]["name"], "Late");
 }
+
+#[test]
+fn the_search_that_settles_a_reduction_reports_the_mistakes_of_merged_states() {
+    let view = r"EXTENDS Integers
+VARIABLES h, f
+Init == h = 1 /\ f = <<0, 0>>
+Next == h' = (h % 3) + 1 /\ f' = [f EXCEPT ![h] = 0]";
+    let symmetry = r"EXTENDS TLC
+CONSTANT P
+VARIABLES owner, seen
+Leader == CHOOSE p \in P : TRUE
+Init == owner \in P /\ seen = 0
+Next == seen' = [(Leader :> 0) EXCEPT ![owner] = 0][Leader] /\ UNCHANGED owner
+Group == Permutations(P)";
+    for (module, entries) in [
+        (&*format!("{view}\nView == f"), "VIEW View"),
+        (symmetry, "CONSTANT P = {a, b} SYMMETRY Group"),
+    ] {
+        let sandbox = create_sandbox(module, &format!("INIT Init NEXT Next {entries}"));
+        let output = sandbox.run_command("check Main.tla", 3);
+        assert_contains(&output.stdout, "a doubt is unsettled (missing-key)");
+        sandbox.run_command("check Main.tla --allow missing-key", 0);
+    }
+}

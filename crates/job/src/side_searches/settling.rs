@@ -73,10 +73,14 @@ impl Job {
         let mut job = self.clone();
         for widening_count in 0.. {
             let widens_layout = is_needed && widening_count < MAX_WIDENING_COUNT;
-            let path = match job
-                .create_bounded_search(bounds, widens_layout)
-                .check_safety()
-            {
+            let mut search = job.create_bounded_search(bounds, widens_layout);
+            let outcome = search.check_safety();
+            // The states that the reduction has merged can have mistakes of their own.
+            let remarks = search.take_remarks();
+            let doubts = (remarks.iter().filter_map(|it| Doubt::decode_remark(it)))
+                .filter(|doubt| !is_about_reduction(doubt));
+            result.doubts = (self.spec.options).mark_doubts(doubts.chain(result.doubts));
+            let path = match outcome {
                 SearchOutcome::Violation(path) => path,
                 SearchOutcome::Undecided => break,
                 SearchOutcome::Complete(state_count) => {

@@ -104,11 +104,12 @@ impl Evaluator {
         if self.mistakes.own.contains(&mistake) {
             return Ok(());
         }
-        if self.budget.is_some() {
-            return self.abandon_speculation();
-        }
+        self.abandon_speculation()?;
         self.mistakes.own.insert(mistake);
-        *self.mistakes.lock_shared().entry(mistake).or_default() |= !self.mistakes.is_unneeded;
+        // What a walk meets can depend on timing, so only its own caller learns of it.
+        if self.budget.is_none() {
+            *self.mistakes.lock_shared().entry(mistake).or_default() |= !self.mistakes.is_unneeded;
+        }
         Ok(())
     }
 }

@@ -374,3 +374,18 @@ process (w \in {1, 2}) { a: await pc[3 - self] # "b"; stack := self; b: skip; } 
     }
     assert!(!originals.iter().any(|it| it == r#"pc[self] = "a""#));
 }
+
+#[test]
+fn a_mutant_is_compared_in_the_rules_that_negate_its_definition() {
+    let module = r"VARIABLES open, full
+Ready == open /\ ~full
+Init == open \in BOOLEAN /\ full \in BOOLEAN
+Fill == open /\ Ready /\ full' = TRUE /\ UNCHANGED open
+Reset == ~Ready /\ open' = TRUE /\ full' = FALSE
+Next == Fill \/ Reset
+TypeOK == open \in BOOLEAN /\ full \in BOOLEAN";
+    let config = "INIT Init NEXT Next INVARIANT TypeOK CHECK_DEADLOCK FALSE";
+    let report = run_mutate(&create_sandbox(module, config), "Main.tla", 1);
+    let mutant = find_mutant(&report, "Ready: open -> TRUE");
+    assert_eq!(mutant["outcome"], "survived");
+}

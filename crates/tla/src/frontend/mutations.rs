@@ -40,6 +40,8 @@ struct Mutator<'a> {
     mutations: Vec<Mutation>,
     /// Indexes into `mutations` that lack their added elements, each with the set to sample for those.
     widenings: Vec<(usize, Span)>,
+    /// Each rule with the spans of all expressions that it can evaluate, mutated for it or not.
+    used_spans: Vec<(usize, HashSet<Span>)>,
 }
 
 impl CheckedSpecification {
@@ -60,11 +62,13 @@ impl CheckedSpecification {
             declaration: "Next",
             mutations: Vec::new(),
             widenings: Vec::new(),
+            used_spans: Vec::new(),
         };
         if let Some(next) = next {
             mutator.visit_steps(next, None, &self.actions, &[]);
         }
         mutator.complete_widenings(stop);
+        mutator.add_affected_rules();
         mutator.rule = None;
         mutator.mutate_fairness(&property_spans);
         for property in properties {
@@ -230,7 +234,43 @@ impl<'a> Mutator<'a> {
                     action.map_or("Next", |id| &self.specification.definitions[id].name);
                 inputs.iter().for_each(|it| self.visit_inputs(it));
                 self.visit_expression(formula, Role::Action);
+                let spans = self.list_used_spans(formula, inputs);
+                self.used_spans.extend(self.rule.map(|rule| (rule, spans)));
             }
+        }
+    }
+
+    fn list_used_spans(&mut self, formula: &'a Expr, inputs: &[&'a Expr]) -> HashSet<Span> {
+        let (mut pending, mut entered, mut spans) = (vec![formula], HashSet::new(), HashSet::new());
+        for input in inputs {
+            match &input.kind {
+                ExprKind::Binder(_, bounds, _) => pending.extend(bounds.iter().map(|it| &it.set)),
+                ExprKind::Call(_, arguments) => pending.extend(arguments),
+                _ => {}
+            }
+        }
+        while let Some(node) = pending.pop() {
+            spans.insert(node.span);
+            self.declare_locals(node);
+            let callee = self.find_callee(node);
+            let callee = callee.filter(|&it| entered.insert(std::ptr::from_ref(it)));
+            pending.extend(callee.map(|it| &it.body));
+            node.visit_children(|child| pending.push(child));
+        }
+        spans
+    }
+
+    /// An edit of a definition also changes the rules that use it where it is not mutated, as under a negation.
+    fn add_affected_rules(&mut self) {
+        for mutation in &mut self.mutations {
+            let (file, range) = (mutation.file, &mutation.range);
+            let has_edit = |span: &Span| {
+                span.file as usize == file
+                    && span.start as usize <= range.start
+                    && range.end <= span.end as usize
+            };
+            let users = (self.used_spans.iter()).filter(|(_, spans)| spans.iter().any(has_edit));
+            mutation.rules.extend(users.map(|(rule, _)| rule));
         }
     }
 

@@ -291,6 +291,46 @@ fn rename_value(value: &mut Value, renamings: &IndexMap<String, String>) {
     }
 }
 
+fn is_number(text: &str) -> bool {
+    text.parse::<f64>().is_ok() && !text.contains(char::is_alphabetic)
+}
+
+/// Returns the `state` of a line, and its parameters that are not bound.
+fn list_unbound_values<'a>(
+    object: &'a mut Value,
+    bindings: &[Binding],
+) -> impl Iterator<Item = &'a mut Value> {
+    let is_bound = |name: &str| bindings.iter().any(|it| it.parameters.contains(&name));
+    let mut values = Vec::new();
+    for (key, value) in object.as_object_mut().into_iter().flatten() {
+        match (key.as_str(), value) {
+            ("state", state) => values.push(state),
+            ("parameters", Value::Object(parameters)) => {
+                let unbound = parameters.iter_mut().filter(|(name, _)| !is_bound(name));
+                values.extend(unbound.map(|(_, value)| value));
+            }
+            _ => {}
+        }
+    }
+    values.into_iter()
+}
+
+/// `identifiers` has the logged number that each number of the model stands for. Elsewhere in `value`,
+/// either number may be an identifier or a count, and a wrong guess can accept a faulty log.
+fn refuse_ambiguous_numbers(value: &Value, identifiers: &HashMap<&str, String>) -> Result<()> {
+    let text = value.to_string();
+    let mut words = text.split(|it: char| !it.is_alphanumeric() && !"_-".contains(it));
+    let is_renamed =
+        |word: &&str| identifiers.contains_key(word) || identifiers.values().any(|it| it == word);
+    match words.find(is_renamed) {
+        None => Ok(()),
+        Some(number) => bail!(
+            "--bind renames numbers to numbers, so the {number} in {text} may be an identifier or not; \
+             log the identifiers as texts such as \"id{number}\""
+        ),
+    }
+}
+
 impl Behaviour<'_> {
     fn rename_identifiers(&mut self, bindings: &[Binding]) -> Result<()> {
         let parse_object = |line: &Line| {
@@ -299,49 +339,62 @@ impl Behaviour<'_> {
                 .filter(Value::is_object)
         };
         let mut objects: Vec<Option<Value>> = self.lines.par_iter().map(parse_object).collect();
+        let (mut taken_values, mut numeric_identifiers) = (Vec::new(), HashMap::new());
         for Binding { parameters, values } in bindings {
-            let mut identifiers = IndexSet::new();
             let entries = objects
                 .iter_mut()
                 .flatten()
                 .filter_map(|it| it.get_mut("parameters")?.as_object_mut());
-            for (_, argument) in entries
-                .flatten()
+            let arguments = (entries.flatten())
                 .filter(|(name, _)| parameters.contains(&name.as_str()))
+                .flat_map(|(_, argument)| list_elements(argument))
+                .filter_map(|element| Some((find_identifier(element)?, element)))
+                .collect_vec();
+            let is_own_value = |it: &String| is_number(it) && values.contains(it);
+            if arguments
+                .iter()
+                .all(|(identifier, _)| is_own_value(identifier))
             {
-                for element in list_elements(argument) {
-                    let Some(identifier) = find_identifier(element) else {
-                        continue;
-                    };
-                    let (index, _) = identifiers.insert_full(identifier.clone());
-                    let create_error = || {
-                        anyhow!(
-                            "--bind {}: the log has more than the model's {index} values, such as {identifier:?}; raise the constant",
-                            parameters.join(",")
-                        )
-                    };
-                    *element = values.get(index).ok_or_else(create_error)?.as_str().into();
-                }
+                continue;
+            }
+            let mut identifiers = IndexSet::new();
+            for (identifier, element) in arguments {
+                let (index, _) = identifiers.insert_full(identifier.clone());
+                let create_error = || {
+                    anyhow!(
+                        "--bind {}: the log has more than the model's {index} values, such as {identifier:?}; raise the constant",
+                        parameters.join(",")
+                    )
+                };
+                *element = values.get(index).ok_or_else(create_error)?.as_str().into();
             }
             for (identifier, value) in identifiers.into_iter().zip(values) {
+                taken_values.push(value);
                 // A number is common enough to name different things, so it is renamed only as a bound parameter.
-                if identifier.parse::<f64>().is_err() {
+                if !is_number(&identifier) {
                     ensure!(
                         !self.renamings.contains_key(&identifier),
                         "two options --bind rename the identifier {identifier:?}"
                     );
                     self.renamings.insert(identifier, value.clone());
+                } else if is_number(value) {
+                    numeric_identifiers.insert(value.as_str(), identifier);
                 }
+            }
+        }
+        if !numeric_identifiers.is_empty() {
+            for object in objects.iter_mut().flatten() {
+                list_unbound_values(object, bindings)
+                    .try_for_each(|it| refuse_ambiguous_numbers(it, &numeric_identifiers))?;
             }
         }
         // A logged text that spells a value which an identifier has taken names something else.
         let mut renamings = self.renamings.clone();
-        for value in self.renamings.values() {
+        for value in taken_values {
             renamings
                 .entry(value.clone())
                 .or_insert_with(|| format!("{value} (as logged)"));
         }
-        let is_bound = |name: &str| bindings.iter().any(|it| it.parameters.contains(&name));
         self.lines
             .par_iter_mut()
             .zip(objects)
@@ -349,17 +402,7 @@ impl Behaviour<'_> {
                 let Some(mut object) = object else {
                     return;
                 };
-                let parameters = object
-                    .get_mut("parameters")
-                    .and_then(Value::as_object_mut)
-                    .into_iter()
-                    .flatten();
-                parameters
-                    .filter(|(name, _)| !is_bound(name))
-                    .for_each(|(_, it)| rename_value(it, &renamings));
-                object
-                    .get_mut("state")
-                    .into_iter()
+                list_unbound_values(&mut object, bindings)
                     .for_each(|it| rename_value(it, &renamings));
                 line.text = format!("{object}\n").into_bytes().into();
             });

@@ -269,3 +269,19 @@ fn a_bound_identifier_is_not_merged_with_one_that_spells_its_value() {
         validate(&sandbox, "log --bind u=Updates", expected_exit_code);
     }
 }
+
+#[test]
+fn a_numeric_identifier_is_never_confused_with_a_value_of_the_model() {
+    let sandbox = create_sandbox(QUEUE, "INIT Init NEXT Next CONSTANT Updates = {1, 2, 3}");
+    for (identifier, state, expected_exit_code) in [
+        (3, json!({"outbox": [3]}), 0),
+        (3, json!({"outbox": [1]}), 1),
+        (1002, json!({}), 0),
+        (1002, json!({"outbox": [1]}), 2),
+        (1002, json!({"outbox": [1002]}), 2),
+    ] {
+        let line = json!({"rule": "Commit", "parameters": {"u": identifier}, "state": state});
+        write_log(&sandbox, "log", &[line]);
+        validate(&sandbox, "log --bind u=Updates", expected_exit_code);
+    }
+}

@@ -133,6 +133,14 @@ pub enum Builtin {
 }
 
 impl Builtin {
+    /// Whether a message is composed with it. It evaluates all of its operands.
+    pub fn composes_message(self) -> bool {
+        matches!(
+            self,
+            Self::Tuple | Self::SetLiteral | Self::Concat | Self::ToString
+        )
+    }
+
     /// The feature that both evaluators refuse.
     pub const MAPPED_COMPOSITION: &str =
         r"`\cdot` under ENABLED, WF or SF in an instance that substitutes variables";

@@ -165,3 +165,24 @@ IsSmall == x >= 0 /\\ TLCGet(1) < 3"
         assert_eq!(output.parse_json()["violation"]["property"], "IsSmall");
     }
 }
+
+#[test]
+fn a_value_of_the_search_in_a_message_hides_no_error_of_another_item() {
+    for message in [
+        r#"<<TLCGet("level"), Head(queue)>>"#,
+        r#"[count |-> TLCGet("distinct"), item |-> Head(queue)]"#,
+        r#"ToString(TLCGet("level")) \o ToString(Head(queue))"#,
+        r#"Label(<<JavaTime, Head(queue)>>)"#,
+    ] {
+        let module = format!(
+            r#"EXTENDS Naturals, Sequences, TLC
+VARIABLE queue
+Label(text) == <<"step", text>>
+Init == queue = <<1, 2>>
+Next == queue' = (IF queue = <<>> THEN queue ELSE Tail(queue)) /\ PrintT({message})"#
+        );
+        let output =
+            create_sandbox(&module, "INIT Init NEXT Next").run_command("check Main.tla", 1);
+        assert_contains(&output.stdout, "empty sequence");
+    }
+}

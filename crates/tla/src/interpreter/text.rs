@@ -47,11 +47,29 @@ pub fn format_expression(expression: &Expr, environment: Environment) -> Result<
 pub fn evaluate_message(message: &Expr, environment: Environment) -> Result<Value> {
     match evaluate(message, environment) {
         Err(error) if error.kind == ErrorKind::Unsupported => {
+            check_message_parts(message, environment)?;
             let symbols = &environment.evaluator.specification.symbols;
             Ok(Value::String(symbols.get_symbol(&error.message)))
         }
         result => result,
     }
+}
+
+/// An unsupported feature in one part of `message` must not hide an error in another.
+fn check_message_parts(message: &Expr, environment: Environment) -> Result<()> {
+    let check_part = |part: &Expr| evaluate_message(part, environment).map(drop);
+    let result = match &message.kind {
+        ExprKind::Builtin(builtin, parts) if builtin.composes_message() => {
+            parts.iter().try_for_each(check_part)
+        }
+        ExprKind::Record(fields) => fields.iter().try_for_each(|(_, part)| check_part(part)),
+        _ if (environment.find_callee(message)).is_some_and(|(it, _)| it.is_recursive) => Ok(()),
+        _ => enter_selection(message, environment, check_message_parts).unwrap_or(Ok(())),
+    };
+    result.or_else(|error| match error.kind {
+        ErrorKind::Unsupported => Ok(()),
+        _ => Err(error),
+    })
 }
 
 /// Evaluates `Print(message, value)`. The value of `PrintT` is not shown.

@@ -3,6 +3,7 @@
 use serde_json::json;
 
 use super::{Browser, VIEWPORTS};
+use crate::doubts::create_sandbox;
 use crate::support::{
     COUNTER, DEEP_DEFECT, LASSO, OUTBOX, Sandbox, TINY, assert_contains, wait_until,
 };
@@ -256,4 +257,29 @@ fn report_scrolls_wraps_and_prints() {
         browser.run_script(are_in_order, ".step, article, #facts, #coverage"),
         true
     );
+}
+
+#[test]
+#[ignore = "needs Chromium"]
+fn actions_without_a_process_share_one_lane() {
+    let module = r#"EXTENDS Naturals
+CONSTANTS p1, p2
+VARIABLES step, owner
+Init == step = 0 /\ owner = p1
+Acquire(p) == step < 2 /\ p # owner /\ owner' = p /\ step' = step + 1
+ExpireLease == step = 2 /\ step' = 3 /\ UNCHANGED owner
+DropMessage == step = 3 /\ step' = 4 /\ UNCHANGED owner
+Next == ExpireLease \/ DropMessage \/ \E p \in {p1, p2} : Acquire(p)
+IsShort == step < 4"#;
+    let config = "INIT Init NEXT Next CONSTANTS p1 = p1 p2 = p2 INVARIANT IsShort";
+    let sandbox = create_sandbox(module, config);
+    sandbox.run_command("check Main.tla --report report.html", 1);
+    let browser = Browser::start();
+    for viewport in VIEWPORTS.into_iter().filter(|(width, _)| *width >= 900) {
+        browser.set_viewport(viewport);
+        open_report(&browser, &sandbox, "");
+        browser.assert_visible("#timeline header b");
+        let lanes = browser.get_text("#timeline header b");
+        assert_eq!(lanes, "Step\np2\np1\nother");
+    }
 }

@@ -17,8 +17,9 @@ use crate::code::{BagOperator, Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, require};
 use crate::layout::get_keys;
 use crate::lazy::StateReader;
-use crate::lazy::bags::{self, Entries};
+use crate::lazy::bags;
 use crate::lazy::cells::find_bag_cells;
+use crate::lazy::edits::{Entries, list_edits};
 use crate::lazy::projection::{self, add_edit, find_item, remove_key};
 use crate::memo::ElementList;
 use crate::planted::PlantedFault;
@@ -169,11 +170,11 @@ pub(super) fn construct_bag(
         }
         let shape = bags::find_bag(&evaluator.reader, domain_bag).ok_or(Fault::Evaluation)?;
         let part = Value::from_part(shape);
-        let mut edits = bags::list_edits(&evaluator.reader, domain_bag);
+        let mut edits = list_edits(&evaluator.reader, domain_bag);
         let source = source.filter(|&it| bags::find_bag(&evaluator.reader, it) == Some(shape));
         let other_keys = match source {
             Some(_) if PlantedFault::IgnoredSourceEdits.is_planted() => Entries::new(),
-            Some(source) => bags::list_edits(&evaluator.reader, source),
+            Some(source) => list_edits(&evaluator.reader, source),
             None if filter.is_none()
                 && let Some(entries) = list_changed_keys(evaluator, shape, register, body)? =>
             {
@@ -234,7 +235,7 @@ fn list_changed_keys(
     let list_keys = |evaluator: &mut Evaluator| {
         let source = find_copied_bag(evaluator, register, &operands[2])?;
         let source = source.filter(|&it| bags::find_bag(&evaluator.reader, it) == Some(shape));
-        let mut entries = bags::list_edits(&evaluator.reader, source.ok_or(Fault::Evaluation)?);
+        let mut entries = list_edits(&evaluator.reader, source.ok_or(Fault::Evaluation)?);
         let mut keys = evaluator.evaluate(listed)?;
         if *relation == Builtin::Equal {
             keys = create_singleton(evaluator.get_store(), keys);

@@ -19,7 +19,7 @@ use crate::code::order_sites::{FoldStep, find_fold_step};
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, MAX_SET_SIZE};
 use crate::lazy::bags::find_unread_keys;
-use crate::lazy::projection::find_keys;
+use crate::lazy::edits::find_keys;
 use crate::lazy::sets as lazy_sets;
 use crate::value::{Value, sets};
 

@@ -1,4 +1,4 @@
-//! Operations on [bags](crate::layout::BagMap), and on their [edits](super::projection::Edit).
+//! Operations on [bags](crate::layout::BagMap), and on their [edits](super::edits::Edit).
 
 use std::sync::Arc;
 
@@ -6,16 +6,13 @@ use smallvec::SmallVec;
 
 use super::StateReader;
 use super::cells::find_bag_cells;
-use super::projection::{find_edit, find_keys, read_projection};
+use super::edits::{find_edit, find_keys, list_edits, read_projection};
 use crate::fault::{Fallible, Fault, require};
 use crate::layout::{BAG_SCALAR_COUNT, BagMap, Bits, Layout, ShapeKind, get_keys, list_bits};
 use crate::memo::{INCOMPARABLE_KEY, Query, StepBuilder, Update};
 use crate::planted::PlantedFault;
 use crate::value::functions::create_function;
 use crate::value::{Value, sets};
-
-/// Distinct keys, each with its count or `Value::NONE`.
-pub type Entries = SmallVec<[(Value, Value); 4]>;
 
 /// Returns the shape of `value` if it is a bag part.
 #[inline]
@@ -64,18 +61,6 @@ pub fn get_map(layout: &Layout, shape: usize) -> &Arc<BagMap> {
         ShapeKind::Bag { map, .. } => map,
         _ => unreachable!("shape {shape} is a bag"),
     }
-}
-
-/// Lists the last edit of each key of `bag`.
-pub fn list_edits(reader: &StateReader, mut bag: Value) -> Entries {
-    let mut entries = Entries::new();
-    while let Some(edit) = find_edit(reader, bag) {
-        if entries.iter().all(|entry| entry.0 != edit.key) {
-            entries.push((edit.key, edit.item));
-        }
-        bag = edit.base;
-    }
-    entries
 }
 
 /// Tells the current branch of a fork over the keys of `shape` that `flag` is set.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::bags::list_edits;
+use super::edits::list_edits;
 use super::{LazyValue, StateReader};
 use crate::fault::{Fallible, Fault};
 use crate::layout::{CellMap, ShapeKind, create_entry, get_keys};

@@ -6,6 +6,7 @@
 
 pub mod bags;
 pub mod cells;
+pub mod edits;
 mod equality;
 pub mod projection;
 pub mod sets;
@@ -32,7 +33,7 @@ enum LazyValue {
     Cells(cells::Cells),
     /// The item in the occupied cell with this shape.
     CellItem(usize),
-    Edit(projection::Edit),
+    Edit(edits::Edit),
     /// The domain of a projected function.
     Keys(Value),
     /// Stands for every value in a speculation, which ends if it is forced.

@@ -1,7 +1,7 @@
 //! From the lazy value of a primed variable to the slots that a step writes.
 
 use super::cells::find_cells;
-use super::projection::find_edit;
+use super::edits::find_edit;
 use super::sets::{SetPart, find_set_part};
 use super::{StateReader, bags};
 use crate::fault::{Fallible, Fault};

@@ -423,3 +423,28 @@ fn an_operator_of_a_large_specification_assigns_the_variable_that_it_denotes() {
                 \/ y' = 1 /\ UNCHANGED Wrap(x)";
     compare_definitions(&definitions, "");
 }
+
+/// The samples have short logs. A longer one has the same shape, so it should need no other layout.
+#[test]
+#[should_panic(expected = "the search starts again")]
+fn known_issue_a_full_overflow_area_does_not_start_the_search_again() {
+    let definitions = r"VARIABLE log
+        Init == log = <<>>
+        Next == \E entry \in 1..4 : log' = Append(log, entry)";
+    let specification = load_definitions(definitions, "INIT Init NEXT Next");
+    let options = LoweringOptions {
+        sampling_steps: Some(2_000),
+        skips_overflow_search: true,
+        ..LoweringOptions::default()
+    };
+    let lowered = lower_specification(&specification, &options, &|_| Instance::default()).unwrap();
+    let (model, mut expansion) = (lowered.get_model(), Expansion::default());
+    let (mut expander, mut state) = (model.clone().create_expander(), get_start_state(&*model));
+    for _ in 0..500 {
+        expander.expand_states(&state, None, &mut expansion, &mut []);
+        let mut failures = expansion.failures.iter();
+        let has_overflow = failures.any(|failure| lowered.is_overflow(failure.1));
+        assert!(!has_overflow, "the search starts again");
+        state = expansion.get_successors()[..state.len()].to_vec();
+    }
+}

@@ -22,7 +22,7 @@ const MAX_FILE_BYTES: u64 = 16 << 20;
 /// By module, the names of its operators.
 type Operators = BTreeMap<String, Vec<String>>;
 
-/// Searches the classes, sources and archives in `directories` for implementations of `operators`.
+/// Searches the classes, sources and archives in `directories` for implementations of `operators`. A file stands for itself.
 pub fn find_java_operators<'a>(
     directories: impl Iterator<Item = &'a Path>,
     operators: &Operators,

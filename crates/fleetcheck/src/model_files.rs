@@ -23,6 +23,9 @@ pub struct ModelArguments {
     /// Also search this directory for TLA+ modules (repeatable)
     #[arg(long = "library", value_name = "DIR")]
     pub libraries: Vec<PathBuf>,
+    /// As in the TLA+ tools, an imported module is searched in the current directory first.
+    #[arg(skip)]
+    pub prefers_current_directory: bool,
 }
 
 pub fn has_tla_extension(path: &Path) -> bool {
@@ -89,7 +92,9 @@ impl ModelArguments {
 
     /// Reads the TLA+ module `name`, if a searched directory has it.
     pub fn find_module(&self, name: &str) -> Result<Option<SourceFile>, String> {
-        let path = find_module_path(name, &self.path, &self.libraries);
+        let path = Some(PathBuf::from(format!("{name}.tla")))
+            .filter(|it| self.prefers_current_directory && it.is_file())
+            .or_else(|| find_module_path(name, &self.path, &self.libraries));
         let source = path.as_deref().map(read_source).transpose();
         source.map_err(|error| format!("{error:#}"))
     }
@@ -134,12 +139,14 @@ impl ModelArguments {
         spec.libraries = Vec::from_iter(self.libraries.iter().map(|it| it.display().to_string()));
         let imports = collect_imports(root, &mut |name| self.find_module(name))
             .map_err(|error| CommandError::Invalid(error.report))?;
-        let directories = self
-            .path
-            .parent()
-            .into_iter()
-            .chain(self.libraries.iter().map(PathBuf::as_path));
-        spec.java_operators = find_java_operators(directories, &imports.written_operators)?;
+        let module_names = imports.written_operators.keys();
+        let classes = Vec::from_iter(
+            (module_names.filter(|_| self.prefers_current_directory))
+                .map(|name| PathBuf::from(format!("{name}.class"))),
+        );
+        let other_paths = self.libraries.iter().chain(&classes).map(PathBuf::as_path);
+        let paths = self.path.parent().into_iter().chain(other_paths);
+        spec.java_operators = find_java_operators(paths, &imports.written_operators)?;
         spec.modules = imports.files;
         Ok(spec)
     }

@@ -345,6 +345,7 @@ pub trait Encoding: Send + Sync {
 }
 
 pub struct SequentialOptions {
+    pub allowed_doubts: std::collections::BTreeSet<crate::DoubtName>,
     pub deadlock: fleetcheck_model::DeadlockMode,
     pub max_depth: Option<u32>,
     pub checks_liveness: bool,
@@ -357,6 +358,8 @@ pub struct SequentialOutcome {
     /// By the index of [`Outline::rules`], the number of steps.
     pub rule_counts: Vec<u128>,
     pub violation: Option<Violation>,
+    /// A step of the violation's trace starts in another state of the view or the orbit of the state before it.
+    pub has_merged_trace: bool,
     pub reached_max_depth: bool,
     pub doubts: Vec<crate::Doubt>,
     pub printed_lines: Vec<String>,

@@ -82,6 +82,7 @@ fn load_states(arguments: &EvalArguments, limits: &ReplayLimits) -> Result<(RunS
         path: path.into(),
         config: arguments.config.clone(),
         libraries: arguments.libraries.clone(),
+        prefers_current_directory: false,
     };
     let refusal = || create_invalid(format!("eval needs a TLA+ module, not {path}"));
     ensure!(

@@ -85,6 +85,7 @@ pub fn run_parse(arguments: &ParseArguments) -> Result<ExitStatus> {
         path: arguments.path.clone(),
         config: None,
         libraries: arguments.libraries.clone(),
+        prefers_current_directory: false,
     };
     let report = parse_file(&model)?.unwrap_or_else(|| ParseReport {
         errors: Vec::new(),

@@ -244,6 +244,7 @@ impl Entry {
                 path: resolve_path(&self.model),
                 config: self.config.as_ref().map(resolve_path),
                 libraries: self.libraries.iter().map(resolve_path).collect(),
+                prefers_current_directory: false,
             },
             constants: Vec::new(),
             por: self.por,

@@ -194,13 +194,12 @@ impl Flags {
             "expected one TLA+ module, but got {spec_paths:?}"
         );
         self.spec_path = complete_path(spec_paths[0], ".tla");
-        if let Some(path) = self.config_path.as_mut().filter(|it| !it.exists()) {
+        if let Some(path) = &mut self.config_path {
+            // For TLC, the directory of an absolute `spec_path` replaces the current one.
             let beside_spec = self.spec_path.parent().unwrap_or(Path::new("")).join(&path);
-            *path = if beside_spec.exists() {
-                beside_spec
-            } else {
-                path.clone()
-            };
+            if beside_spec.exists() && (self.spec_path.is_absolute() || !path.exists()) {
+                *path = beside_spec;
+            }
         }
         let thread_count = &mut self.own.resources.node.thread_count;
         *thread_count = thread_count.or(worker_count.map(|it| usize::from(it).min(1024)));

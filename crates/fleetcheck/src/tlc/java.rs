@@ -105,7 +105,9 @@ fn run_parser(arguments: &[String], flags: &mut Flags) -> Result<TlcStatus> {
             "unrecognized option: {argument}"
         );
         flags.spec_path = complete_path(argument, ".tla");
-        let (file_names, error) = flags.create_model_arguments()?.parse_modules()?;
+        let mut model = flags.create_model_arguments()?;
+        model.prefers_current_directory = true;
+        let (file_names, error) = model.parse_modules()?;
         print_stdout(&format_parser_output(
             file_names.iter().map(String::as_str),
             error.as_ref(),

@@ -35,6 +35,7 @@ impl Flags {
                 list_libraries(&self.class_path, &self.own.target.log)?,
             ]
             .concat(),
+            prefers_current_directory: self.spec_path.is_relative(),
         })
     }
 }

@@ -139,6 +139,21 @@ Valid == [](h >= 1 => [](h # 0))";
 }
 
 #[test]
+fn a_path_through_merged_views_is_a_violation_if_the_view_is_assumed() {
+    let module = r"VARIABLES x, h ASSUME TLCSet(1, 0)
+Next == h' = h + 1 /\ x' \in IF x = 0 THEN {1, 2} ELSE {x + 1} \ {4}
+Spec == x = 0 /\ h = 0 /\ [][Next]_<<x, h>>
+View == x
+Avoids == [](x = 1 => [](x # 3))";
+    let config = "SPECIFICATION Spec VIEW View PROPERTY Avoids CHECK_DEADLOCK FALSE";
+    let sandbox = create_sandbox(module, config);
+    sandbox.run_command("check Main.tla", 3);
+    let output = sandbox.run_command("check Main.tla --allow view", 1);
+    assert_contains(&output.stdout, "assumes that those hold");
+    assert_contains(&sandbox.run_command("tlc Main", 13).stdout, "Avoids");
+}
+
+#[test]
 fn a_postcondition_has_the_counts_of_the_search_with_the_view() {
     let module = r#"Next == (x = 0 /\ x' = 1 /\ h' = h) \/ (h' = 1 - h /\ x' = x)
 Spec == Init /\ [][Next]_<<x, h>> /\ WF_x(Next)

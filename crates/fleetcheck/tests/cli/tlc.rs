@@ -425,3 +425,34 @@ fn a_simulation_refuses_a_postcondition() {
     let output = sandbox.run_command("tlc -simulate num=1 M", 255);
     assert_contains(&output.stdout, "cannot check a POSTCONDITION");
 }
+
+#[test]
+fn a_file_in_two_directories_is_the_one_that_tlc_reads() {
+    let sandbox = Sandbox::new("");
+    std::fs::create_dir(sandbox.get_path("specs")).unwrap();
+    let module = r"---- MODULE S ---- EXTENDS Naturals, H VARIABLE x
+Init == x = 0 Next == x' = (x + 1) % 4 Below == x < K IsZero == x = 0 ====";
+    for (name, text) in [
+        ("specs/S.tla", module),
+        ("specs/S.cfg", "INIT Init NEXT Next INVARIANT Below"),
+        ("specs/H.tla", "---- MODULE H ---- K == 9 ===="),
+        ("specs/MC.cfg", "INIT Init NEXT Next INVARIANT IsZero"),
+        ("H.tla", "---- MODULE H ---- K == 2 ===="),
+        ("MC.cfg", "INIT Init NEXT Next"),
+    ] {
+        sandbox.write_file(name, text);
+    }
+    let absolute_path = sandbox.get_path("specs/S.tla").display().to_string();
+    for (path, expected_exit_codes) in [("specs/S.tla", [12, 0]), (&absolute_path, [0, 12])] {
+        sandbox.run_command(&format!("tlc {path}"), expected_exit_codes[0]);
+        sandbox.run_command(
+            &format!("tlc -config MC.cfg {path}"),
+            expected_exit_codes[1],
+        );
+    }
+    sandbox.write_file("H.class", "damaged");
+    assert_contains(
+        &sandbox.run_command("tlc specs/S.tla", 255).stdout,
+        "java-operator",
+    );
+}

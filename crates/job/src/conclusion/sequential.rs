@@ -11,6 +11,7 @@ impl Job {
     pub(crate) fn search_sequentially(&self, cause: &str) -> Result<RunResult, JobError> {
         let (settings, outline) = (&self.settings, self.model.get_outline());
         let options = SequentialOptions {
+            allowed_doubts: self.spec.options.allow.clone(),
             deadlock: settings.deadlock,
             max_depth: self.spec.options.max_depth,
             checks_liveness: settings.checks_liveness(),
@@ -47,6 +48,10 @@ impl Job {
             "{cause} depends on the order of the search, so one thread has searched in TLC's order, \
              and the result has no digest and no schedule"
         ));
+        if outcome.has_merged_trace {
+            let warning = "the trace passes through states that the VIEW or the SYMMETRY merges, so it assumes that those hold";
+            result.warnings.push(warning.to_owned());
+        }
         let printed = PrintedText {
             lines: outcome.printed_lines,
             ..PrintedText::default()

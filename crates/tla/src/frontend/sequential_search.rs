@@ -98,8 +98,9 @@ impl<'a> StableProperty<'a> {
         })
     }
 
-    /// Returns the shortest path on which the conclusion fails once the premise has held.
-    fn find_violation(&self) -> Option<Vec<&Edge>> {
+    /// Returns the shortest path on which the conclusion fails once the premise has held. With `follows_merged_edges`,
+    /// it may continue from the representative of a successor, as in TLC.
+    fn find_violation(&self, follows_merged_edges: bool) -> Option<Vec<&Edge>> {
         // A node is the index of a list of edges, and whether the premise has held.
         let mut tree = IndexMap::from([((0, false), None::<(usize, &Edge)>)]);
         for index in 0.. {
@@ -110,7 +111,7 @@ impl<'a> StableProperty<'a> {
                     let path = std::iter::successors(Some((index, edge)), |it| tree[it.0]);
                     return Some(Vec::from_iter(path).iter().rev().map(|it| it.1).collect());
                 }
-                if edge.merged_state.is_none() {
+                if follows_merged_edges || edge.merged_state.is_none() {
                     tree.entry((edge.target + 1, has_held))
                         .or_insert(Some((index, edge)));
                 }
@@ -253,8 +254,15 @@ impl<'a> Search<'a> {
             }
             Ok(()) => {}
         }
-        for property in &properties {
-            if let Some(path) = property.find_violation() {
+        // A path through merged states stands for a behaviour only if the `VIEW` and the `SYMMETRY` hold.
+        let is_allowed = |name| options.allowed_doubts.contains(&name);
+        let trusts_merges = (specification.view.is_none() || is_allowed(DoubtName::View))
+            && (self.permutations.is_empty() || is_allowed(DoubtName::Symmetry));
+        for (follows_merged_edges, property) in itertools::iproduct!([false, true], &properties) {
+            if (trusts_merges || !follows_merged_edges)
+                && let Some(path) = property.find_violation(follows_merged_edges)
+            {
+                self.outcome.has_merged_trace = follows_merged_edges;
                 self.outcome.violation = Some(Violation {
                     is_finite_prefix: true,
                     ..self.create_violation(PropertyKind::Liveness, property.name)

@@ -357,6 +357,8 @@ pub struct SequentialOutcome {
     pub level_counts: Vec<u128>,
     /// By the index of [`Outline::rules`], the number of steps.
     pub rule_counts: Vec<u128>,
+    /// The names of the alternatives within steps, each with whether it has fired.
+    pub handlers: Vec<(String, bool)>,
     pub violation: Option<Violation>,
     /// A step of the violation's trace starts in another state of the view or the orbit of the state before it.
     pub has_merged_trace: bool,

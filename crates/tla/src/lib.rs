@@ -47,7 +47,7 @@ pub use limits::{SET_SIZE_LIMIT, TREE_SIZE_LIMIT};
 pub use load::*;
 pub use modules::{ModuleFinder, is_standard_module};
 pub use operators::*;
-pub use pluscal::{Insertion, find_line_number, has_algorithm};
+pub use pluscal::{Insertion, find_line_number, has_algorithm, has_termination_option};
 pub use rewrite::substitute_locals;
 pub use search_values::{LEVEL_VARIABLE, SearchCounts};
 pub use source::*;

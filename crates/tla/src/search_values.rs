@@ -357,6 +357,36 @@ pub(crate) fn check_constants(specification: &Specification) -> Result<()> {
 /// The name of the variable that holds the level.
 pub const LEVEL_VARIABLE: &str = "TLCGet(\"level\")";
 
+/// Lists the values that `node` shows, if it has a message. `print_ids` are the definitions of `PrintT`.
+fn list_message_items<'a>(
+    specification: &'a Specification,
+    node: &'a Expr,
+    print_ids: &[DefinitionId],
+) -> Vec<&'a Expr> {
+    use Builtin::{Assert, Concat, Print, ToString, Tuple};
+    let mut pending = match &node.kind {
+        ExprKind::Builtin(Print, operands) => vec![&operands[0]],
+        ExprKind::Builtin(Assert, operands) => vec![&operands[1]],
+        ExprKind::Call(id, arguments) if print_ids.contains(id) => vec![&arguments[0]],
+        _ => Vec::new(),
+    };
+    let (mut items, mut entered) = (Vec::new(), HashSet::new());
+    while let Some(item) = pending.pop() {
+        match &item.kind {
+            ExprKind::Record(_) | ExprKind::Builtin(Tuple | ToString | Concat, _) => {
+                item.visit_children(|child| pending.push(child))
+            }
+            ExprKind::Call(id, arguments) if arguments.is_empty() => pending.extend(
+                entered
+                    .insert(id)
+                    .then(|| &specification.definitions[*id].body),
+            ),
+            _ => items.push(item),
+        }
+    }
+    items
+}
+
 /// Turns `TLCGet("level")` into a new last variable, if the search uses it. Returns whether it does.
 pub(crate) fn declare_level(
     specification: &mut Specification,
@@ -371,9 +401,16 @@ pub(crate) fn declare_level(
         let is_searched = move |name: &&String| !ignored.clone().any(|it| it.text == **name);
         names.filter(is_searched).map(|name| &formulas[name])
     };
+    // A message that does more than show the level may fail at some level.
+    let print_ids = specification.find_builtin_definitions("PrintT");
+    let computes_with_level = |node: &Expr| {
+        let items = list_message_items(specification, node, &print_ids);
+        let operations = items.into_iter().filter(|it| !is_level(it));
+        (specification.find_reachable_node(operations, is_level, true)).is_some()
+    };
     // A composition would count as two steps.
     if specification
-        .find_used_node(list_roots(), is_level)
+        .find_used_node(list_roots(), |it| is_level(it) || computes_with_level(it))
         .is_none()
         || specification
             .find_used_node(list_roots(), is_composition)

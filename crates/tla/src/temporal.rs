@@ -203,7 +203,13 @@ impl<'a> Decomposer<'a> {
                     operands.remove(0)
                 }
                 ExprKind::Builtin(builtin @ (Builtin::If | Builtin::Implies), mut operands) => {
-                    if self.get_level(&mut operands[0]) > Level::Constant {
+                    let is_register = self.specification.create_register_test();
+                    if self.get_level(&mut operands[0]) > Level::Constant
+                        || (self
+                            .specification
+                            .find_used_node([&operands[0]], is_register))
+                        .is_some()
+                    {
                         return Ok(Expr::new(ExprKind::Builtin(builtin, operands), span));
                     }
                     operands.push(Expr::new(ExprKind::Constant(Value::Bool(true)), span));

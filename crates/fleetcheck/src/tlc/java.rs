@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use fleetcheck_job::CHECKER_VERSION;
-use fleetcheck_job::tla::{TlaError, has_algorithm};
+use fleetcheck_job::tla::{TlaError, has_algorithm, has_termination_option, remove_property};
 
 use super::flags::{Flags, complete_path};
 use super::messages::{TlcStatus, format_parser_output};
@@ -126,7 +126,7 @@ fn run_translator(arguments: &[String]) -> Result<TlcStatus> {
     );
     let (config_path, checks_termination) = (
         path.with_extension("cfg"),
-        options.contains(&"-termination"),
+        options.contains(&"-termination") || has_termination_option(&read_text_file(&path)?),
     );
     let report_error = |text: &str| {
         print_stdout(&format!("\nUnrecoverable error:\n -- {text}.\n")).map(|()| TlcStatus::Error)
@@ -165,7 +165,9 @@ fn run_translator(arguments: &[String]) -> Result<TlcStatus> {
             &format!("SPECIFICATION Spec\n{constant}{property}"),
         )?;
         print_stdout(&format!("New file {} written.", config_path.display()))?;
-    } else if checks_termination && !read_text_file(&config_path)?.contains("Termination") {
+    } else if checks_termination
+        && remove_property(&read_text_file(&config_path)?, "Termination").is_none()
+    {
         return report_error(&format!(
             "{} exists, so add `PROPERTY Termination` to it",
             config_path.display()

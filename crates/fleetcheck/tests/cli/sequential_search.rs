@@ -151,6 +151,55 @@ Avoids == [](x = 1 => [](x # 3))";
     let output = sandbox.run_command("check Main.tla --allow view", 1);
     assert_contains(&output.stdout, "assumes that those hold");
     assert_contains(&sandbox.run_command("tlc Main", 13).stdout, "Avoids");
+    let module = module.replace("h + 1", "h") + r#" IsShallow == TLCGet("level") < 9 + x"#;
+    let sandbox = create_sandbox(&module, &config.replace("VIEW View", "INVARIANT IsShallow"));
+    sandbox.run_command("check Main.tla", 1);
+}
+
+#[test]
+fn a_premise_can_test_the_queue_alone() {
+    let module = r#"Spec == Init /\ [][x < 3 /\ x' = x + 1 /\ h' = h]_<<x, h>>
+Ends(last) == [](TLCGet("queue") = 0 => [](x = last))
+EndsAtThree == Ends(3)
+EndsAtFour == Ends(4)"#;
+    run_module(module, "PROPERTY EndsAtThree", 0);
+    run_module(module, "PROPERTY EndsAtFour", 1);
+}
+
+#[test]
+fn an_alternative_that_never_fires_is_listed_as_in_any_search() {
+    for assumption in ["TRUE", "TLCSet(1, 0)"] {
+        let module = format!(
+            r"VARIABLE x ASSUME {assumption} Init == x = 0 Set(n) == x' = n Dead == x = 9 /\ x' = 0 Live == x' = x + 1
+Next == x < 5 /\ (Dead \/ IF x > 7 THEN Set(0) ELSE Live)"
+        );
+        let sandbox = create_sandbox(&module, "INIT Init NEXT Next CHECK_DEADLOCK FALSE");
+        let output = sandbox.run_command("check Main.tla --json", 0);
+        let result: Value = serde_json::from_str(&output.stdout).unwrap();
+        assert_eq!(
+            result["rules_never_fired"],
+            json!(["Dead in Next", "Set in Next"])
+        );
+    }
+}
+
+#[test]
+fn a_count_in_a_message_hides_no_error() {
+    for (message, expected_exit_code) in [
+        (r#"<<TLCGet("level"), x>>"#, 0),
+        (r#"<<TLCGet("level"), 1 \div (2 - x)>>"#, 1),
+        (
+            r#"[a |-> ToString(TLCGet("distinct")), b |-> 1 \div (2 - x)]"#,
+            1,
+        ),
+        (r#"1 \div (9 - TLCGet("level"))"#, 0),
+        (r#"1 \div (3 - TLCGet("level"))"#, 1),
+    ] {
+        let module = format!(
+            r"Spec == Init /\ [][x < 4 /\ x' = x + 1 /\ h' = h /\ PrintT({message})]_<<x, h>>"
+        );
+        run_module(&module, "", expected_exit_code);
+    }
 }
 
 #[test]

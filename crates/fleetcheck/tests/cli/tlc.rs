@@ -456,3 +456,21 @@ Init == x = 0 Next == x' = (x + 1) % 4 Below == x < K IsZero == x = 0 ====";
         "java-operator",
     );
 }
+
+#[test]
+fn the_option_termination_in_a_module_reaches_the_configuration() {
+    let sandbox = Sandbox::new("");
+    let algorithm =
+        "(* --algorithm A { variable x = 0; { loop: while (x < 2) { x := 1 - x } } } *)";
+    sandbox.write_module(
+        "A",
+        &format!("(* PlusCal options (termination) *)\n{algorithm}"),
+    );
+    run_java(&sandbox, "pcal.trans A.tla", 0);
+    run_java(&sandbox, "tlc2.TLC A.tla", 13);
+    sandbox.write_file("A.cfg", r"SPECIFICATION Spec \* PROPERTY Termination");
+    assert_contains(
+        &run_java(&sandbox, "pcal.trans A.tla", 255).stdout,
+        "PROPERTY Termination",
+    );
+}

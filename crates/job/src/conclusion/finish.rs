@@ -269,14 +269,9 @@ impl Job {
             properties_not_checked.extend(self.list_unchecked_postconditions(reason));
         }
         let encoding = &self.compiled.encoding;
-        for (name, has_fired) in
-            encoding.list_part_coverage(&summary.rule_counts, &mut summary.remarks)
-        {
-            match has_fired {
-                true => common.handlers_fired.push(name),
-                false => common.rules_never_fired.push(name),
-            }
-        }
+        common.add_handler_coverage(
+            encoding.list_part_coverage(&summary.rule_counts, &mut summary.remarks),
+        );
         let doubts = (summary.remarks.iter()).filter_map(|remark| Doubt::decode_remark(remark));
         common.doubts = (self.spec.options).mark_doubts(doubts.chain(common.doubts));
         summary

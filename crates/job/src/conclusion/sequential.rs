@@ -43,6 +43,7 @@ impl Job {
         ));
         let unfired_rules = rule_coverage.iter().filter(|it| it.fired == 0);
         result.rules_never_fired = unfired_rules.map(|it| it.name.clone()).collect();
+        result.add_handler_coverage(outcome.handlers);
         result.bounds.reached_max_depth = outcome.reached_max_depth;
         result.warnings.push(format!(
             "{cause} depends on the order of the search, so one thread has searched in TLC's order, \

@@ -339,6 +339,16 @@ impl RunResult {
         result
     }
 
+    /// `handlers` has the name of each alternative within a step, and whether it has fired.
+    pub(crate) fn add_handler_coverage(&mut self, handlers: Vec<(String, bool)>) {
+        for (name, has_fired) in handlers {
+            match has_fired {
+                true => self.handlers_fired.push(name),
+                false => self.rules_never_fired.push(name),
+            }
+        }
+    }
+
     /// Replaces the counts of a second search for liveness by those of the first, which had symmetry.
     pub(crate) fn apply_orbit_facts(&mut self, adjustments: &Adjustments) {
         self.states = adjustments.orbit_count.unwrap_or(self.states);

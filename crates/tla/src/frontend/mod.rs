@@ -3,6 +3,7 @@
 mod causes;
 mod evaluation;
 mod graph;
+mod handlers;
 mod logged_values;
 mod mutations;
 mod normalization;

@@ -1,7 +1,7 @@
 //! Searches a specification whose meaning depends on the order of TLC's search, as TLC does with one worker.
 //! See `journal/design/sequential-search.md`.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use fleetcheck_frontend::{
@@ -12,12 +12,13 @@ use fleetcheck_model::{CancellationToken, DeadlockMode};
 use indexmap::{IndexMap, IndexSet};
 use rustc_hash::FxBuildHasher;
 
+use super::handlers::list_handlers;
 use super::oracle::TlaOracle;
 use super::outline::{declare_property, get_location};
 use super::{CheckedSpecification, export_value};
 use crate::{
-    ActionLabel, Diagnostic, ErrorKind, Expr, Interpreter, Named, Result, Specification, State,
-    Symbol, Temporal, Value,
+    ActionId, ActionLabel, DefinitionId, Diagnostic, ErrorKind, Expr, Interpreter, Named, Result,
+    Specification, State, Symbol, Temporal, Value,
 };
 
 /// The most permutations that are applied to each state.
@@ -39,6 +40,8 @@ struct Edge {
     label: Option<ActionLabel>,
     /// The successor, if another state of its view or its orbit represents it.
     merged_state: Option<State>,
+    /// That state differs from the representative in more than its level.
+    is_merged: bool,
 }
 
 /// `[](P => []Q)`. The premise holds where none of the `escapes` has its expected value.
@@ -60,6 +63,8 @@ struct Search<'a> {
     expanded_count: usize,
     /// A successor has differed from its representative in a declared variable.
     has_hidden_values: bool,
+    /// The action of each step, with each definition that the step has entered.
+    fired_handlers: HashSet<(ActionId, DefinitionId), FxBuildHasher>,
     outcome: SequentialOutcome,
     /// The last step of the trace of `outcome.violation`.
     last_step: Option<Step>,
@@ -111,7 +116,7 @@ impl<'a> StableProperty<'a> {
                     let path = std::iter::successors(Some((index, edge)), |it| tree[it.0]);
                     return Some(Vec::from_iter(path).iter().rev().map(|it| it.1).collect());
                 }
-                if follows_merged_edges || edge.merged_state.is_none() {
+                if follows_merged_edges || !edge.is_merged {
                     tree.entry((edge.target + 1, has_held))
                         .or_insert(Some((index, edge)));
                 }
@@ -168,6 +173,7 @@ impl CheckedSpecification {
             states: IndexMap::default(),
             expanded_count: 0,
             has_hidden_values: false,
+            fired_handlers: HashSet::default(),
             outcome: SequentialOutcome::default(),
             last_step: None,
         };
@@ -182,6 +188,20 @@ impl CheckedSpecification {
         if let Some(violation) = &mut search.outcome.violation {
             violation.length = path.len().checked_sub(1);
             violation.trace = create_trace(&TlaOracle::new(self, stop), path).unwrap_or_default();
+        }
+        let get_name = |id: DefinitionId| specification.definitions[id].name.as_str();
+        for handler in
+            (specification.behavior.iter()).flat_map(|it| list_handlers(specification, &it.next))
+        {
+            let name = format!(
+                "{} in {}",
+                get_name(handler.1),
+                handler.0.map_or("Next", get_name)
+            );
+            search
+                .outcome
+                .handlers
+                .push((name, search.fired_handlers.contains(&handler)));
         }
         search.outcome.printed_lines = search.interpreter.take_output().into_iter().collect();
         Ok(search.outcome)
@@ -369,6 +389,14 @@ impl<'a> Search<'a> {
                     options.deadlock == DeadlockMode::Stuttering && target == step.target;
                 let rule_index = self.get_rule_index(label);
                 self.outcome.rule_counts[rule_index] += 1;
+                let registers = interpreter.lock_registers();
+                (self.fired_handlers).extend(
+                    registers
+                        .entered_actions
+                        .iter()
+                        .map(|&it| (label.action, it)),
+                );
+                drop(registers);
                 let source = Some((index, label.clone()));
                 edges.extend(self.add_step(Step { source, target })?);
                 self.last_step = Some(step.clone());
@@ -385,6 +413,7 @@ impl<'a> Search<'a> {
                 target: index,
                 label: None,
                 merged_state: None,
+                is_merged: false,
             });
         }
     }
@@ -443,7 +472,7 @@ impl<'a> Search<'a> {
             .filter(|_| previous.is_some());
         let mut results = (specification.constraints.iter().map(test_state))
             .chain(action_constraints.map(test_step));
-        let (mut index, mut is_new) = (None, true);
+        let (mut index, mut is_new, mut is_merged) = (None, true, false);
         if results.find(|it| *it != Ok(true)).unwrap_or(Ok(true))? {
             let key = self.compute_key(&step.target)?;
             let state_count = self.states.len();
@@ -451,7 +480,8 @@ impl<'a> Search<'a> {
             (index, is_new) = (Some(entry.index()), entry.index() == state_count);
             let (first_step, _) = entry.or_insert_with(|| (step.clone(), depth));
             let count = state.len() - usize::from(specification.has_level_variable());
-            self.has_hidden_values |= first_step.target[..count] != state[..count];
+            is_merged = first_step.target[..count] != state[..count];
+            self.has_hidden_values |= is_merged;
         }
         if is_new && index.is_some() {
             let level_counts = &mut self.outcome.level_counts;
@@ -496,6 +526,7 @@ impl<'a> Search<'a> {
         Ok(index.map(|target| Edge {
             target,
             merged_state: (self.states[target].0.target != step.target).then_some(step.target),
+            is_merged,
             label: step.source.map(|it| it.1),
         }))
     }

@@ -85,6 +85,14 @@ pub fn solve_formula(
         {
             Ok(evaluate_bool(formula, environment)? && proceed(context)?)
         }
+        ExprKind::Call(id, _) if environment.evaluator.specification.has_registers => {
+            let interpreter = environment.evaluator.interpreter;
+            interpreter.lock_registers().entered_actions.push(*id);
+            let result =
+                environment.enter_body(formula, |body, inner| solve_formula(body, inner, proceed));
+            interpreter.lock_registers().entered_actions.pop();
+            result.expect("a call has a body")
+        }
         _ => environment
             .enter_body(formula, |body, inner| solve_formula(body, inner, proceed))
             .unwrap_or_else(|| Ok(evaluate_bool(formula, environment)? && proceed(context)?)),

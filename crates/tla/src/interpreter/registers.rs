@@ -13,6 +13,8 @@ pub struct Registers {
     start_time: Instant,
     /// The calls of `TLCGet`, and of `TLCSet`.
     pub access_counts: [u64; 2],
+    /// The definitions whose conjuncts are being solved. At a solution, it has passed through all of them.
+    pub entered_actions: Vec<crate::DefinitionId>,
     pub is_exit_requested: bool,
     pub distinct_count: usize,
     pub generated_count: usize,
@@ -26,6 +28,7 @@ impl Default for Registers {
             values: BTreeMap::new(),
             start_time: Instant::now(),
             access_counts: [0; 2],
+            entered_actions: Vec::new(),
             is_exit_requested: false,
             distinct_count: 0,
             generated_count: 0,

@@ -24,6 +24,7 @@ use itertools::Itertools;
 use self::comparison::find_differing_definition;
 pub(crate) use self::context::DEFAULT_VALUE;
 pub use self::insertion::{Insertion, find_line_number};
+pub use self::options::has_termination_option;
 use self::options::{Options, find_option_words};
 use self::text::Text;
 use crate::syntax::ast::Unit;

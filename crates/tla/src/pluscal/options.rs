@@ -55,6 +55,11 @@ impl Options {
     }
 }
 
+/// Whether `file_text` has the option `termination`.
+pub fn has_termination_option(file_text: &str) -> bool {
+    find_option_words(file_text).is_some_and(|(_, mut words)| words.any(|it| it == "termination"))
+}
+
 /// Returns the offset of the list in parentheses after the first occurrence of the words `PlusCal options`,
 /// and its words.
 pub fn find_option_words(file_text: &str) -> Option<(usize, impl Iterator<Item = &str>)> {

@@ -65,6 +65,12 @@ impl Costs {
         self.received_count /= 2;
     }
 
+    /// Returns the time that one thread needs to expand `entry_count` entries, if any have been expanded.
+    pub fn estimate_expansion_micros(self, entry_count: u64) -> Option<u64> {
+        let nanos_per_entry = self.expansion_nanos.checked_div(self.expanded_count)?;
+        Some(nanos_per_entry * entry_count / 1000)
+    }
+
     /// Returns the share of an entry's expansion that its owner saves if a thief takes it. The owner must
     /// encode the entry, and receive the successors that would have been local.
     pub fn estimate_stealing_gain(self) -> f64 {

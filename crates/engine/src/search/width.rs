@@ -16,6 +16,8 @@ use crate::{Hook, Problem, Tuning};
 /// Below this, a level of whole states is cheaper on one shard, unless it takes the longer time.
 const MIN_WIDE_LEVEL: u64 = 4096;
 const MIN_SHARED_LEVEL_MICROS: u64 = 2000;
+/// A level on one shard takes at most about this multiple of its expansion.
+const LEVEL_EXPANSION_RATIO: u64 = 3;
 /// A level with this many successors per entry is no measure of the next one.
 const MIN_FAN_OUT: u64 = 64;
 /// A search takes more members once a level takes this long, which is several barriers.
@@ -75,6 +77,8 @@ struct Observation {
     /// The mean time of a level in the last round: of the slowest member, and of all together.
     level_micros: u64,
     total_level_micros: u64,
+    /// The time that one thread would need to expand the last level, if it has been measured.
+    expansion_micros: Option<u64>,
     search_micros: u64,
     level_count: u64,
     mean_entry_count: u64,
@@ -95,7 +99,11 @@ fn select_width(observation: Observation) -> usize {
     } = observation;
     let used_count = (width as u64).clamp(1, observation.member_count);
     let capacity = memory_shares::WIDENING.compute_bytes(observation.memory_limit);
-    let is_quick = level_micros < MIN_SHARED_LEVEL_MICROS / 2 && stored_bytes < capacity / 2;
+    // Hundreds of shards and their threads can take longer than that by themselves, so the work counts too.
+    let narrow_micros = (observation.expansion_micros).map_or(level_micros, |micros| {
+        level_micros.min(LEVEL_EXPANSION_RATIO * micros)
+    });
+    let is_quick = narrow_micros < MIN_SHARED_LEVEL_MICROS / 2 && stored_bytes < capacity / 2;
     let is_divisible = entry_count >= WIDENING_FACTOR as u64 * used_count;
     let wider = width.saturating_mul(WIDENING_FACTOR).max(1);
     let barrier_micros = estimate_barrier_micros(observation.member_count);
@@ -129,8 +137,9 @@ fn select_width(observation: Observation) -> usize {
                 && entry_count < MIN_WIDE_LEVEL
                 && observation.level_count > MAX_SHALLOW_LEVEL_COUNT as u64 =>
         {
-            let is_slow =
-                observation.search_micros / observation.level_count >= MIN_SHARED_LEVEL_MICROS / 2;
+            // One stall raises the mean for many levels.
+            let mean_micros = observation.search_micros / observation.level_count;
+            let is_slow = mean_micros.min(level_micros) >= MIN_SHARED_LEVEL_MICROS / 2;
             let should_spill =
                 stored_bytes > 2 * capacity && observation.level_count <= MAX_SPILLED_LEVEL_COUNT;
             // Lookups on disk make a search slow too, but its levels would not fit through the inboxes.
@@ -216,6 +225,7 @@ pub fn request_width(
         sent_count: search.pieces.sent_count,
         level_micros: load.max_busy_micros / level_count.max(1),
         total_level_micros: load.total_busy_micros / level_count.max(1),
+        expansion_micros: balancer.costs.estimate_expansion_micros(entry_count),
         search_micros: ledger.elapsed_micros,
         level_count: ledger.levels.len() as u64,
         mean_entry_count: ledger.entry_count / ledger.levels.len() as u64,
@@ -299,6 +309,31 @@ mod tests {
             200 * level_count >= compute_narrowing_delay(entry_micros, level_count)
         };
         assert_eq!([100, 1000, 1_000_000].map(is_due), [false, true, true]);
+    }
+
+    #[test]
+    fn a_search_that_one_stall_has_widened_narrows_although_its_shards_slow_each_level() {
+        let widened = Observation {
+            width: 1,
+            member_count: 1,
+            memory_limit: 4 << 30,
+            entry_count: 100,
+            level_micros: 1500,
+            expansion_micros: Some(10),
+            search_micros: 10_000_000,
+            level_count: 1000,
+            ..Observation::default()
+        };
+        let narrowed = Observation {
+            width: 0,
+            level_micros: 15,
+            ..widened
+        };
+        let expensive = Observation {
+            expansion_micros: Some(10_000),
+            ..widened
+        };
+        assert_eq!([widened, narrowed, expensive].map(select_width), [0, 0, 1]);
     }
 
     fn observe_spilled_deep_search(member_count: u64) -> Observation {

@@ -27,6 +27,8 @@ const TOLERATED_SECONDS: f64 = 3.0;
 const SUCCESSOR_DEBT_FACTOR: f64 = 10.0;
 /// A member that computes for less than this share of the time spends its CPU time on random walks.
 const MIN_COMPUTE_SHARE: f64 = 0.05;
+/// An idle member that uses this share of a core takes walks, which show what share it would get for the search.
+const MIN_WALKING_CORES: f64 = 0.02;
 /// Round-trip times below this are never slow.
 const MIN_SLOW_ROUND_TRIP_SECONDS: f64 = 0.3;
 const SLOW_ROUND_TRIP_FACTOR: f64 = 20.0;
@@ -58,10 +60,15 @@ impl Samples {
         (!span.is_zero()).then(|| time.div_duration_f64(span))
     }
 
-    fn count_search_cores(&self) -> Option<f64> {
+    /// Returns the cores that the member has used for walks, if it was idle.
+    fn count_idle_cores(&self) -> Option<f64> {
         let is_idle = self.compute_growth(|metrics| metrics.compute_time)? < MIN_COMPUTE_SHARE;
+        (self.compute_growth(|metrics| metrics.cpu_time)).filter(|_| is_idle)
+    }
+
+    fn count_search_cores(&self) -> Option<f64> {
         let cores = self.compute_growth(|metrics| metrics.cpu_time)?;
-        Some(if is_idle { 0.0 } else { cores })
+        Some(cores - self.count_idle_cores().unwrap_or(0.0))
     }
 
     fn compute_growth(&self, select: fn(&WorkerMetrics) -> Duration) -> Option<f64> {
@@ -182,6 +189,9 @@ impl StragglerDetector {
         );
         let slow_round_trip = (find_median(all().map(get_round_trip)) * SLOW_ROUND_TRIP_FACTOR)
             .max(MIN_SLOW_ROUND_TRIP_SECONDS);
+        let walking_cores = find_median(all().filter_map(Samples::count_idle_cores));
+        let successor_cores = (median_cores == 0.0 && walking_cores >= MIN_WALKING_CORES)
+            .then_some(walking_cores.min(1.0));
         let effects = self.measure_effects();
         let measure_share = |(&worker, samples): (&WorkerId, &Samples)| {
             // A silent member is left to the heartbeat timeout.
@@ -199,6 +209,8 @@ impl StragglerDetector {
             // Thieves may already do most of its work.
             let work_share = (cores / total_cores).min(1.0 / member_count);
             let time_share = (1.0 - unexplained_effect) / (1.0 - work_share);
+            // On machines that are all overloaded, an idle member would search no faster.
+            let time_share = time_share.max(successor_cores.map_or(0.0, |it| cores / it));
             (member_count > 1.0).then_some((worker, (1.0 - time_share).clamp(0.0, 1.0)))
         };
         self.samples.iter().filter_map(measure_share).collect()
@@ -271,6 +283,20 @@ mod tests {
             run_sole_owner(&mut detector, 0.1, 0.0)
         });
         assert!(evictions[0] && !evictions[2], "{evictions:?}");
+    }
+
+    #[test]
+    fn a_member_that_searches_alone_stays_if_the_walks_of_the_others_are_as_slow() {
+        for idle_cores in [0.05, 0.1, 0.12] {
+            assert!(!is_sole_owner_evicted(0.1, idle_cores), "{idle_cores}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "an equally slow member took over")]
+    fn known_issue_a_member_that_searches_alone_stays_if_all_are_overloaded_and_take_no_walks() {
+        let is_evicted = is_sole_owner_evicted(0.1, 0.0);
+        assert!(!is_evicted, "an equally slow member took over");
     }
 
     #[test]

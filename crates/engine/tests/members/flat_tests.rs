@@ -1,9 +1,10 @@
 //! The forms in which the flat space stores states.
 
 use std::collections::HashSet;
+use std::ops::Range;
 use std::sync::Arc;
 
-use fleetcheck_engine::{DeadlockMode, Hook, Problem, RandomPlans, SearchOrder, Tuning};
+use fleetcheck_engine::{DeadlockMode, Hook, Problem, RandomPlans, SearchOrder, Summary, Tuning};
 use fleetcheck_model::{Description, Expander, FailureId, Model, Outcome, PropertyKind};
 use fleetcheck_testkit::members::models::create_problem;
 use fleetcheck_testkit::members::{Cluster, search_alone};
@@ -113,25 +114,35 @@ fn add_view(problem: Problem) -> Problem {
     }
 }
 
+/// Returns a random problem with a view and 15 levels, and its result. `width_range` bounds the states of a level.
+pub fn generate_viewed_problem(
+    random: &mut fastrand::Rng,
+    width_range: Range<u32>,
+) -> (Problem, Summary) {
+    let [width, factor, divisor] = [width_range, 2..1000, 2..5].map(|it| random.u32(it));
+    let text = format!(
+        "var x: 0 .. 70; y: 0 .. 9000; path: 0 .. 1000000000000000000;
+        startstate x := 0; y := 0; path := 0; end;
+        ruleset step: 0 .. 15 do rule x < 14 & (path + step) % {divisor} = 0 | x = 0 ==>
+            x := x + 1; y := (y + path + step * step) % {width};
+            path := (path * {factor} + step + y) % 1000003;
+        end; end;"
+    );
+    let problem = add_view(create_problem(&text, Tuning::default()));
+    let expected = search_alone(&problem);
+    let level_counts = count_sequential_levels(&*problem.model);
+    assert_eq!(expected.level_counts, Some(level_counts), "{text}");
+    (problem, expected)
+}
+
 /// The levels have thousands of states, and so several runs and buckets. A low threshold cuts them into windows.
 #[test]
 fn wide_levels_keep_the_first_state_of_each_key_in_any_order_of_expansion() {
     for seed in 0..12 {
         let random = &mut fastrand::Rng::with_seed(seed);
-        let [width, factor, divisor] = [3000..9000, 2..1000, 2..5].map(|it| random.u32(it));
-        let text = format!(
-            "var x: 0 .. 70; y: 0 .. 9000; path: 0 .. 1000000000000000000;
-            startstate x := 0; y := 0; path := 0; end;
-            ruleset step: 0 .. 15 do rule x < 14 & (path + step) % {divisor} = 0 | x = 0 ==>
-                x := x + 1; y := (y + path + step * step) % {width};
-                path := (path * {factor} + step + y) % 1000003;
-            end; end;"
-        );
-        let mut problem = add_view(create_problem(&text, Tuning::default()));
-        let level_counts = count_sequential_levels(&*problem.model);
+        let (mut problem, expected) = generate_viewed_problem(random, 3000..9000);
+        let level_counts = expected.level_counts.as_ref().unwrap();
         assert!(level_counts[14] > 2000, "seed {seed}: {level_counts:?}");
-        let expected = search_alone(&problem);
-        assert_eq!(expected.level_counts, Some(level_counts), "seed {seed}");
         (problem.hooks.enabled).extend((seed % 2 == 0).then_some(Hook::RandomPieces));
         problem.hooks.spill_threshold = (seed % 3 == 0).then_some(256 << 10);
         (problem.full_width, problem.tuning.stealing) = (true, Some(random.bool()));

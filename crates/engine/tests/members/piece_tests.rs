@@ -7,10 +7,10 @@ use fleetcheck_testkit::members::models::{FAILING_INVARIANT, add_plans, create_c
 use fleetcheck_testkit::members::{Cluster, assert_same_result, search_alone};
 
 use crate::distribution_tests::FaultyOutbox;
-use crate::flat_tests::create_viewed_problem;
+use crate::flat_tests::{create_viewed_problem, generate_viewed_problem};
 use crate::loss_tests::lose_members_in_every_round;
 
-fn cut_levels(mut problem: Problem) -> Problem {
+pub fn cut_levels(mut problem: Problem) -> Problem {
     (problem.hooks.enabled).extend([Hook::RandomPieces, Hook::FewShards]);
     problem.tuning.ignore_speeds = true;
     problem
@@ -278,6 +278,46 @@ fn a_loss_within_a_ranked_level_fetches_the_ranks_from_their_backup() {
     let check = || assert_same_result(&lose_ranked_pieces(&problem).1, &expected);
     let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(check));
     assert!(result.is_err(), "the planted fault was not caught");
+}
+
+#[test]
+fn the_backup_of_ranks_keeps_the_result_of_random_models() {
+    let (mut loss_count, mut detected_count) = (0, 0);
+    for seed in 0..24 {
+        let random = &mut fastrand::Rng::with_seed(seed);
+        let (problem, expected) = generate_viewed_problem(random, 50..600);
+        let mut problem = cut_levels(problem);
+        problem.tuning.checkpoint_interval_ms = Some(0);
+        let (count, summary) = lose_ranked_pieces(&problem);
+        assert_same_result(&summary, &expected);
+        loss_count += count;
+        problem.hooks.enabled.push(Hook::HalveBackupRanks);
+        let check = || assert_same_result(&lose_ranked_pieces(&problem).1, &expected);
+        let is_detected = || std::panic::catch_unwind(std::panic::AssertUnwindSafe(check)).is_err();
+        detected_count += usize::from(count > 0 && is_detected());
+    }
+    println!(
+        "{loss_count} losses fetched a backup; {detected_count} models showed the planted fault"
+    );
+    assert!(loss_count >= 8 && detected_count >= 4);
+}
+
+#[test]
+#[should_panic(expected = "the ranking started again")]
+fn known_issue_a_loss_keeps_the_finished_rounds_of_a_ranking() {
+    let mut problem = cut_levels(create_viewed_problem(18));
+    problem.tuning.checkpoint_interval_ms = Some(0);
+    let steps = list_steps(&problem, 4);
+    let first_round = steps.iter().position(|&step| step == "ranking").unwrap();
+    let mut cluster = Cluster::new(&problem, 4);
+    cluster.is_copying = true;
+    cluster.run_until(|cluster| cluster.phases.len() == first_round + 2);
+    cluster.remove_member(1);
+    cluster.run_until(|cluster| get_step_name(cluster) == "ranking");
+    let start_round = cluster.phases.len();
+    cluster.run_until(|cluster| get_step_name(cluster) != "ranking");
+    let round_count = cluster.phases.len() - start_round;
+    assert!(round_count < 3, "the ranking started again");
 }
 
 #[test]

@@ -345,8 +345,14 @@ fn assert_exhausted(error: Option<EngineError>, cause: &str) {
 
 /// Makes every further read and write of member 0 fail.
 fn break_disk(cluster: &Cluster) {
-    fs::remove_dir_all(cluster.get_directory(0)).unwrap();
-    fs::write(cluster.get_directory(0), "").unwrap();
+    let path = cluster.get_directory(0);
+    // A thread that writes a chain may create a file, or the directory again.
+    while fs::remove_dir_all(&path)
+        .and_then(|()| fs::write(&path, ""))
+        .is_err()
+    {
+        assert!(path.is_dir(), "cannot replace {} by a file", path.display());
+    }
 }
 
 #[test]

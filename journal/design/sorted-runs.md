@@ -130,6 +130,9 @@ origins, subtracted states, windows and skipped blocks. The engine's tests compa
 Four planted bugs each fail the first test: a block skipped when a candidate equals its last state, an absent value taken as present, the first origin
 kept instead of the least, and a window that ignores unfinished streams.
 
+The latest level is subtracted first, and its rows leave the window at once. A difference of sets does not depend on the order of its subtrahends, and each stream is compared with the
+rows that remain. Two faults are kept in the code, and that test catches both: earlier levels that are skipped after a removal, and indexes that still count the removed rows.
+
 ## The disk's roofline
 
 The disk here writes 1.8 GB/s, and a small cloud volume moves 150 MB/s. At 24 bytes a state the latter allows 6 million states a second, which is about

@@ -376,7 +376,11 @@ impl<I: Iterator<Item: SortedBlock<Error = E>>, E> Merger<I> {
     /// The last streams go first. They hold the latest levels, which have most of the common states.
     fn remove_excluded_rows(&mut self, window: &mut RankedRows) -> Result<(), E> {
         let bound = window.get_reversed_state(window.get_row_count() - 1);
+        let original_count = window.get_row_count();
         for input in self.excluded.iter_mut().rev() {
+            if PlantedFault::SkippedLevels.is_planted() && window.get_row_count() < original_count {
+                break;
+            }
             let (mut start, mut is_excluded) = (0, vec![false; window.get_row_count()]);
             while window.get_row_count() > 0 && input.skip_blocks(window, start) {
                 input.load_rows(1, &self.format)?;
@@ -387,8 +391,36 @@ impl<I: Iterator<Item: SortedBlock<Error = E>>, E> Merger<I> {
                 start = window.mark_common_rows(start, slice, &mut is_excluded);
                 input.skip_rows(row_count);
             }
+            if PlantedFault::UnshiftedFlags.is_planted() {
+                is_excluded.rotate_right(
+                    (original_count - window.get_row_count()) % window.get_row_count().max(1),
+                );
+            }
             window.remove_rows(&is_excluded);
         }
         Ok(())
+    }
+}
+
+/// Faults that a test plants in the subtractions of its own thread, to show that it would find them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum PlantedFault {
+    /// Once a stream has removed a row of a window, the earlier streams are not subtracted from it.
+    SkippedLevels,
+    /// The indexes of common rows still count the rows that later streams have removed.
+    UnshiftedFlags,
+}
+
+#[cfg(test)]
+thread_local! {
+    pub(super) static PLANTED_FAULT: std::cell::Cell<Option<PlantedFault>> = const { std::cell::Cell::new(None) };
+}
+
+impl PlantedFault {
+    fn is_planted(self) -> bool {
+        cfg_select! {
+            test => PLANTED_FAULT.get() == Some(self),
+            _ => false,
+        }
     }
 }

@@ -3,6 +3,7 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 
+use super::merge::{PLANTED_FAULT, PlantedFault};
 use super::*;
 
 /// The rows by their reversed states.
@@ -105,6 +106,24 @@ fn append_states(rows: &RankedRows, format: &RowFormat, states: &mut Vec<u64>) {
 
 #[test]
 fn a_merge_of_blocks_of_any_codecs_equals_that_of_maps() {
+    compare_random_merges();
+}
+
+/// Either fault shows only where two streams are subtracted from one window.
+#[test]
+fn planted_faults_in_the_subtraction_of_several_streams_are_caught() {
+    for fault in [PlantedFault::SkippedLevels, PlantedFault::UnshiftedFlags] {
+        PLANTED_FAULT.set(Some(fault));
+        let panic = std::panic::catch_unwind(compare_random_merges).unwrap_err();
+        let message = panic.downcast::<String>().unwrap();
+        assert!(
+            message.contains("the merged rows differ"),
+            "{fault:?}: {message}"
+        );
+    }
+}
+
+fn compare_random_merges() {
     let (mut replaced_count, mut excluded_count, mut window_count) = (0, 0, 0);
     let (block_count, decoded_count) = (Cell::new(0), Cell::new(0));
     for seed in 0..1000 {
@@ -186,10 +205,9 @@ fn a_merge_of_blocks_of_any_codecs_equals_that_of_maps() {
         input_hashes.sort_unstable();
         expected_hashes.sort_unstable();
         assert_eq!(input_hashes, expected_hashes, "seed {seed}");
-        assert_eq!(
-            actual,
-            Vec::from_iter(expected.into_values().flatten()),
-            "seed {seed}"
+        assert!(
+            actual.into_iter().eq(expected.into_values().flatten()),
+            "seed {seed}: the merged rows differ"
         );
     }
     assert!(replaced_count > 1000 && excluded_count > 1000 && window_count > 1000);

@@ -9,8 +9,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use fleetcheck_model::{
-    CancellationToken, DecisionTree, DecisionTrees, Learner, LearningError, SharedTree,
-    announce_allocation, poll_memory,
+    CancellationToken, DecisionTree, DecisionTrees, Learner, LearningError, SharedTree, poll_memory,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -30,6 +29,8 @@ const MAX_EXPLORATION_WORK: u64 = 1 << 21;
 /// The trees of the first version may take the least of these sizes. The limit then grows with the learner's age.
 const FOREST_BYTE_LIMITS: (usize, usize) = (32 << 20, 256 << 20);
 const FOREST_BYTES_PER_SECOND: usize = 128 << 10;
+/// The table of the exported cells grows by this many between two checks of the memory limit.
+const CELLS_PER_POLL: usize = 1 << 15;
 /// Bound on the states that are kept for a later run.
 const MAX_LEARNED_WORD_COUNT: usize = 1 << 20;
 
@@ -423,7 +424,12 @@ impl Learner for TreeLearner {
         self.interner.remove_unused_trees();
         let is_first = self.exported.is_empty();
         let cell_count = runner.get_forest().count_cells();
-        announce_allocation((cell_count - self.exported.len()) * size_of::<Option<SharedTree>>());
+        // An announcement of the whole table would stop the run, although a cancelled preparation never fills it.
+        self.exported.reserve(cell_count - self.exported.len());
+        while self.exported.len() < cell_count && !stop.is_cancelled() {
+            (self.exported).resize(cell_count.min(self.exported.len() + CELLS_PER_POLL), None);
+            poll_memory();
+        }
         if stop.is_cancelled() {
             // An empty list would say that the model has no step.
             let [rules, invariants, predicates, constraints] =
@@ -440,7 +446,6 @@ impl Learner for TreeLearner {
                 ..DecisionTrees::default()
             };
         }
-        self.exported.resize(cell_count, None);
         let word_count = runner.evaluator.reader.get_layout().word_count;
         let mut exporter = Exporter {
             exported: &mut self.exported,

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use fleetcheck_model::{
     CancellationToken, DecisionTree, DecisionTrees, Expansion, Field, Instance, Learner,
-    LearningError, Model, Outcome, SharedTree,
+    LearningError, MemoryMonitor, Model, Outcome, SharedTree, add_memory_monitor,
 };
 use fleetcheck_sets::{
     Plan, PlanRecord, Planner, PlannerOptions, Predicate, SetContext, SetError, SetId, SetSpace,
@@ -403,4 +403,56 @@ fn overflow_searches_go_on_beyond_their_first_budgets() {
         lowered.unwrap().get_model().has_learner()
     });
     assert_eq!(has_learner, [false, true]);
+}
+
+/// Its trees have a path for each pair of values.
+const HASHES: &str = r"---- MODULE Random ----
+    EXTENDS Naturals
+    VARIABLES a, b
+    Init == a = 0 /\ b = 0
+    Next == (a' = (a * 31 + b + 1) % 1009 /\ b' = b) \/ (b' = (b * 17 + a) % 997 /\ a' = a)
+    ====";
+
+/// Counts the checks of one thread, and the bytes that they announce.
+struct AnnouncementLog {
+    thread: std::thread::ThreadId,
+    check_count: AtomicUsize,
+    announced_bytes: AtomicUsize,
+}
+
+impl MemoryMonitor for AnnouncementLog {
+    fn check_growth(&self, bytes: u64) {
+        if std::thread::current().id() == self.thread {
+            self.check_count.fetch_add(1, Relaxed);
+            self.announced_bytes.fetch_add(bytes as usize, Relaxed);
+        }
+    }
+}
+
+/// An announcement that exceeds the limit stops the run, while a poll first cancels its preparation for sets.
+#[test]
+fn a_first_version_with_large_trees_polls_the_memory_and_announces_none() {
+    let specification = load_specification(HASHES, "INIT Init NEXT Next");
+    let lowered = lower_specification(&specification, &LoweringOptions::default(), &|_| {
+        Instance::default()
+    });
+    let (model, stop) = (lowered.unwrap().get_model(), CancellationToken::default());
+    let mut learner = model.create_learner().unwrap();
+    let mut state = vec![0; model.get_description().word_count];
+    assert_eq!(
+        model.run_start_state(0, &mut state, &mut []),
+        Outcome::Fired
+    );
+    learner.learn_states(&state, &stop).unwrap();
+    learner.explore_states(&stop).unwrap();
+    assert!(learner.compute_tree_utilization() > 0.1);
+    let log = Arc::new(AnnouncementLog {
+        thread: std::thread::current().id(),
+        check_count: 0.into(),
+        announced_bytes: 0.into(),
+    });
+    add_memory_monitor(Arc::<AnnouncementLog>::downgrade(&log));
+    learner.export_trees(&stop);
+    assert_ne!(log.check_count.load(Relaxed), 0);
+    assert_eq!(log.announced_bytes.load(Relaxed), 0);
 }

@@ -53,5 +53,5 @@ At most one part of a field is not 0, and the code 0 adds nothing to a checksum 
 `tests/differential/keyed.rs` generates specifications with uniform records, with a record or a model value, and with separate variables. Jobs move between documents, are copied between processes, and end in groups. The evaluator is
 compared with the interpreter, and the sets of a random plan with the evaluator, level by level. Half of the specifications have a plan with parts.
 
-Three faults were planted by hand in the import. The 12 quick seeds catch an old part that is not cleared. They miss a tag that is not updated, and a field that does not move when only its selector changes. One manual run covers tags: a specification
-whose jobs are a record or a model value has 303,448 orbits with and without parts, and the stale tag ends it with an internal error. The generator needs both cases.
+Three faults are planted in the import: an old part that is not cleared, a tag that is not updated, and a field that does not move when only its selector changes. At first the tests missed the last two.
+They compared decoded states, and decoding ignores tags and which part has a code. Each set must now also equal the encoding of its own states, and the 12 quick seeds catch all three.

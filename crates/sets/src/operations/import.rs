@@ -6,6 +6,7 @@ use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
 use crate::plan::FieldParts;
+use crate::planted::ImportFault;
 use crate::symbolic::{RuleTerms, create_table, list_runs};
 use crate::term::{Shape, TermId, Terms};
 
@@ -267,7 +268,8 @@ impl Importer<'_> {
         for &field in &self.references[reference].fields {
             let write = rule.writes.iter().find(|write| write.0 == field);
             let parts = self.parts.find_parts(field);
-            let Some((_, parts)) = parts.filter(|_| write.is_some() || new_key != old_key) else {
+            let is_moved = new_key != old_key && !ImportFault::UnmovedField.is_planted();
+            let Some((_, parts)) = parts.filter(|_| write.is_some() || is_moved) else {
                 continue;
             };
             let value = match write {
@@ -276,11 +278,20 @@ impl Importer<'_> {
             };
             for (key, part) in parts.chain([(0, field)]) {
                 let [was_used, is_used] = [old_key, new_key].map(|it| self.test_key(it, key));
-                let other =
-                    (self.target).create_select(was_used, TermId::FALSE, self.create_field(part));
+                let other = match ImportFault::UnclearedPart.is_planted() {
+                    true => self.create_field(part),
+                    false => (self.target).create_select(
+                        was_used,
+                        TermId::FALSE,
+                        self.create_field(part),
+                    ),
+                };
                 writes.push((part, self.target.create_select(is_used, value, other)));
             }
-            let tag = self.parts.find_tag(field).filter(|_| new_key != old_key);
+            let tag = self
+                .parts
+                .find_tag(field)
+                .filter(|_| new_key != old_key && !ImportFault::StaleTag.is_planted());
             writes.extend(tag.map(|tag| (tag, new_key)));
         }
     }

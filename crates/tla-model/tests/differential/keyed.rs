@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use fleetcheck_model::Instance;
-use fleetcheck_sets::{Plan, SymbolicModel};
+use fleetcheck_sets::{IMPORT_FAULT, ImportFault, Plan, SymbolicModel};
 use fleetcheck_tla::Interpreter;
 use fleetcheck_tla_model::{
     LoweringOptions, PLANTED_FAULT, PlantedFault, REACH_COUNTS, lower_specification,
@@ -235,13 +235,23 @@ fn many_specifications_with_keyed_fields_agree_with_the_interpreter() {
     compare_seeds(QUICK_SEEDS.end..100);
 }
 
+fn has_failing_seed() -> bool {
+    (QUICK_SEEDS.into_iter()).any(|seed| std::panic::catch_unwind(|| compare_seed(seed)).is_err())
+}
+
 #[test]
 fn specifications_with_keyed_fields_catch_planted_faults() {
     for fault in FAULTS {
         PLANTED_FAULT.set(Some(fault));
-        let is_failing = |seed| std::panic::catch_unwind(|| compare_seed(seed)).is_err();
-        let is_caught = QUICK_SEEDS.into_iter().any(is_failing);
-        PLANTED_FAULT.set(None);
-        assert!(is_caught, "{fault:?}");
+        assert!(has_failing_seed(), "{fault:?}");
+    }
+}
+
+#[test]
+fn specifications_with_keyed_fields_catch_planted_faults_in_the_import() {
+    use ImportFault::{StaleTag, UnclearedPart, UnmovedField};
+    for fault in [UnclearedPart, StaleTag, UnmovedField] {
+        IMPORT_FAULT.set(Some(fault));
+        assert!(has_failing_seed(), "{fault:?}");
     }
 }

@@ -235,14 +235,23 @@ impl Sets {
         entries
     }
 
+    /// Also checks that each state has the labels of its only encoding. Decoding ignores tags, and which part has a code.
     fn list_states(&mut self, entries: Vec<(Vec<u64>, SetId)>) -> States {
         let mut states = States::new();
         for (core, set) in entries {
+            let mut own_states = States::new();
             let visit = |state: &[u64]| {
-                states.insert(state.to_vec());
+                own_states.insert(state.to_vec());
                 ControlFlow::Continue(())
             };
             self.context.visit_states(&core, set, visit).unwrap();
+            let encoded = self.create_entries(&own_states).remove(&core);
+            assert_eq!(
+                encoded.unwrap_or(SetId::EMPTY),
+                set,
+                "a set is not canonical"
+            );
+            states.append(&mut own_states);
         }
         states
     }

@@ -107,4 +107,15 @@ With `load.rs`, 5,000 tiny runs and 8 local workers on an idle machine, three ru
 | None | 0.26 to 0.37 | 0.33 to 0.47 | 1.3 to 1.4 |
 | The leader is killed | 0.33 to 0.53 | 1.9 to 3.3 | 4.6 to 6.2 |
 
-The target is 3. All 200 clients, or 4% of the runs, wait for the election, whose timeout alone is 1.2 s. A member that finds the leader's port closed could campaign at once; that is not built.
+The target is 3. All 200 clients, or 4% of the runs, wait for the election, whose timeout alone is 1.2 s.
+
+A shorter timeout would start elections on every loaded machine. Instead, a follower whose connection from the leader closes connects to it once, and ends the lease if the port is closed.
+That is safe, because the lease protects no read: each answer asks a quorum. It first waits for the requests that it is still answering, since one of them would renew the lease.
+The same load, with the leader killed after 2 s, three alternating runs on an idle machine:
+
+| Commit | Mean wait, s | Slowest 1%, s | Ratio | Ratio without the fault |
+|---|---|---|---|---|
+| `8e92d67a` | 0.30 to 0.32 | 1.71 to 1.78 | 5.5 to 5.7 | 1.3 |
+| `e151690b` | 0.26 | 0.52 to 0.53 | 2.0 to 2.1 | 1.2 to 1.4 |
+
+A leader whose machine vanishes, or that is paused, closes no connection and still costs the timeout. So does any leader of 48 or more members, because most of them hear it only through relays.

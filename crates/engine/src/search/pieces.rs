@@ -106,6 +106,15 @@ fn compute_piece_micros(member_count: usize) -> u64 {
     }
 }
 
+/// Returns the duration of a piece in a search that has run for `elapsed_micros`.
+fn compute_grown_piece_micros(member_count: usize, elapsed_micros: u64) -> u64 {
+    let min_micros = compute_piece_micros(member_count);
+    match member_count {
+        1 => (elapsed_micros / 2).clamp(min_micros, MAX_LONE_PIECE_MICROS),
+        _ => min_micros,
+    }
+}
+
 /// Returns the end of the first of the equal pieces into which the `fractions` of `level` are cut.
 pub fn select_piece_end(
     search: &Search,
@@ -135,10 +144,7 @@ pub fn select_piece_end(
             .unwrap_or(1);
         let min_length =
             MIN_ENTRIES_PER_THREAD * u64::from(thread_count) * search.balancer.used_count;
-        let piece_micros = match capacities.len() {
-            1 => (ledger.elapsed_micros / 2).clamp(LONE_PIECE_MICROS, MAX_LONE_PIECE_MICROS),
-            member_count => compute_piece_micros(member_count),
-        };
+        let piece_micros = compute_grown_piece_micros(capacities.len(), ledger.elapsed_micros);
         let count = (micros / piece_micros as f64).round() as u64;
         count.min((rows.end - rows.start) / min_length) as u32
     };
@@ -262,6 +268,17 @@ mod tests {
             saves.record_round(round, PIECE_MICROS, 8, &Tuning::default());
             is_due
         }))
+    }
+
+    #[test]
+    fn only_the_pieces_of_a_lone_member_grow_with_the_elapsed_time() {
+        let list_seconds = |member_count| {
+            [0, 20, 50, 120, 100_000].map(|seconds| {
+                compute_grown_piece_micros(member_count, seconds * 1_000_000) / 1_000_000
+            })
+        };
+        assert_eq!(list_seconds(1), [10, 10, 25, 60, 60]);
+        assert_eq!(list_seconds(2), [1; 5]);
     }
 
     #[test]

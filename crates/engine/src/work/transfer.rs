@@ -48,9 +48,8 @@ pub fn split_shards_into_parts<S: StateSpace>(
     let mut samples = round.run_slices(&tasks, |state, (index, position, chunk), _| {
         let (mut entries, mut hashes) = (Vec::new(), Vec::new());
         chunk.read_entries(space, &mut state.context, &mut entries)?;
-        let stride = compute_sample_stride(entry_counts[*index]) as usize;
         let entries = entries.chunks_exact(space.get_entry_length());
-        let sampled = (entries.skip(position.next_multiple_of(stride) - position)).step_by(stride);
+        let sampled = sample_chunk(entries, *position, entry_counts[*index]);
         let sampled = Vec::from_iter(sampled.flatten().copied());
         space.hash_cores(&mut state.context, &sampled, &mut hashes);
         let placements = hashes
@@ -78,6 +77,16 @@ pub fn split_shards_into_parts<S: StateSpace>(
 
 fn compute_sample_stride(entry_count: u64) -> u64 {
     entry_count.div_ceil(MAX_SAMPLE_COUNT)
+}
+
+/// Selects those `entries` that belong to the sample of a shard of `entry_count`. The first has `position` in that shard.
+fn sample_chunk<T>(
+    entries: impl Iterator<Item = T>,
+    position: usize,
+    entry_count: u64,
+) -> impl Iterator<Item = T> {
+    let stride = compute_sample_stride(entry_count) as usize;
+    (entries.skip(position.next_multiple_of(stride) - position)).step_by(stride)
 }
 
 /// Cuts `whole` by the ascending `placements` of its sample. A core is never cut.
@@ -158,4 +167,61 @@ pub fn install_shard<S: StateSpace>(
         states.close_level(context, level_count - 1, true)?;
     }
     states.spill_if_over_budget(context)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A core with many entries, and cores with one each, in chunks that are shorter and longer than the stride.
+    #[test]
+    fn a_shard_that_is_sampled_by_chunks_is_cut_into_parts_of_the_requested_size() {
+        let (entry_count, part_size, hot_placement) = (1_000_003, 50_000, 1 << 19);
+        let random = &mut fastrand::Rng::with_seed(0);
+        let placements = Vec::from_iter((0..entry_count).map(|_| match random.u8(..5) {
+            0 => hot_placement,
+            _ => random.u64(..1 << 20),
+        }));
+        let (mut samples, mut position) = (Vec::new(), 0);
+        while position < placements.len() {
+            let chunk = placements[position..].iter().take(random.usize(1..40));
+            samples.extend(sample_chunk(chunk.clone(), position, entry_count));
+            position += chunk.len();
+        }
+        let stride = compute_sample_stride(entry_count) as usize;
+        assert!(stride > 1 && samples.iter().eq(placements.iter().step_by(stride)));
+        samples.sort_unstable();
+        let assignment = Assignment {
+            range: 0..1 << 20,
+            owner: 0,
+            position: Position::default(),
+        };
+        let parts = split_part(
+            ShardPart {
+                assignment,
+                entry_count,
+            },
+            &samples,
+            part_size,
+        );
+        assert_eq!(
+            parts.iter().map(|it| it.entry_count).sum::<u64>(),
+            entry_count
+        );
+        let mut end = 0;
+        for part in &parts {
+            let range = &part.assignment.range;
+            assert_eq!(range.start, std::mem::replace(&mut end, range.end));
+            let actual_count = placements.iter().filter(|it| range.contains(it)).count() as u64;
+            assert!(
+                actual_count.abs_diff(part.entry_count) < part_size / 10,
+                "{part:?} has {actual_count} entries"
+            );
+            assert!(
+                range.contains(&hot_placement) || part.entry_count < part_size * 101 / 100,
+                "{part:?}"
+            );
+        }
+        assert_eq!(end, 1 << 20);
+    }
 }

@@ -29,6 +29,24 @@ fn a_skewed_hash_ends_balanced() {
     }
 }
 
+/// The threads sample the oversized shards and transfer their blocks together.
+#[test]
+fn saved_shards_of_a_skewed_hash_end_balanced_on_several_threads() {
+    let tuning = Tuning {
+        space: Some(fleetcheck_engine::Space::Flat),
+        rebalance_threshold: Some(100),
+        checkpoint_interval_ms: Some(0),
+        ..Tuning::default()
+    };
+    let mut problem = create_problem(HOT_CORE, tuning);
+    (problem.hooks.enabled).extend([Hook::SkewedHash, Hook::FewShards]);
+    let mut cluster = Cluster::new(&problem, 0);
+    for _ in 0..3 {
+        cluster.add_member(|resources| resources.thread_count = 4);
+    }
+    assert_balanced(&cluster.expect_result(&search_alone(&problem)));
+}
+
 #[test]
 fn states_that_share_one_core_end_balanced() {
     let tuning = Tuning {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use crate::planted::PlantedFault;
 use crate::processor::prefetch_element;
 use crate::{Rows, create_mask, get_width};
 
@@ -101,7 +102,9 @@ impl ByteRows {
         let following: [u8; PADDING_BYTES] =
             bytemuck::pod_read_unaligned(&bytes[self.row_bytes..][..PADDING_BYTES]);
         write_row(&self.used_columns, bytes, row);
-        bytes[self.row_bytes..][..PADDING_BYTES].copy_from_slice(&following);
+        if !PlantedFault::OverwrittenRow.is_planted() {
+            bytes[self.row_bytes..][..PADDING_BYTES].copy_from_slice(&following);
+        }
     }
 
     #[inline(always)]

@@ -7,6 +7,7 @@ use wide::u32x8;
 
 use crate::byte_rows::ByteRows;
 use crate::hash::hash_words;
+use crate::planted::PlantedFault;
 use crate::processor::prefetch_element;
 use crate::{RowTally, Rows, create_mask, get_width};
 
@@ -219,6 +220,7 @@ impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
         if rank.le(row[rank_start..].iter().copied())
             || (self.rows.iterate_values(index, 0..key_length))
                 .ne(row[..key_length].iter().copied())
+                && !PlantedFault::UncomparedKey.is_planted()
         {
             return;
         }

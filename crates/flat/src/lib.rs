@@ -14,6 +14,7 @@ mod least_rows;
 mod ownership;
 mod packed_rows;
 mod partition;
+pub mod planted;
 mod portable;
 mod processor;
 mod ranked;

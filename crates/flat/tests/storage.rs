@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use fastrand::Rng;
+use fleetcheck_flat::planted::{PLANTED_FAULT, PlantedFault};
 use fleetcheck_flat::*;
 use fleetcheck_model::ir::Domain;
 use fleetcheck_model::{Layout, StateChecksum, add_checksums};
@@ -180,8 +181,8 @@ fn each_open_key_keeps_its_row_with_the_least_rank() {
 }
 
 /// Enough keys share the bits of their hash that the index keeps, and the columns widen while rows are replaced.
-#[test]
-fn open_rows_keep_their_values_while_their_columns_widen() {
+/// Returns whether the list ends with the least row of each key.
+fn merge_widening_rows() -> bool {
     let random = &mut Rng::with_seed(2);
     let (mut least_rows, mut expected) = (LeastRows::<2>::default(), BTreeMap::new());
     let (mut tally, mut scratch) = Default::default();
@@ -213,7 +214,20 @@ fn open_rows_keep_their_values_while_their_columns_widen() {
     let mut words = least_rows.into_words();
     let rows = words.as_chunks_mut::<7>().0;
     rows.sort_unstable();
-    assert!(rows.iter().eq(expected.values()));
+    rows.iter().eq(expected.values())
+}
+
+#[test]
+fn open_rows_keep_their_values_while_their_columns_widen() {
+    assert!(merge_widening_rows());
+}
+
+#[test]
+fn planted_faults_in_the_open_rows_are_caught() {
+    for fault in [PlantedFault::UncomparedKey, PlantedFault::OverwrittenRow] {
+        PLANTED_FAULT.set(Some(fault));
+        assert!(!merge_widening_rows(), "{fault:?}");
+    }
 }
 
 #[test]

@@ -36,6 +36,7 @@ fn saved_shards_of_a_skewed_hash_end_balanced_on_several_threads() {
         space: Some(fleetcheck_engine::Space::Flat),
         rebalance_threshold: Some(100),
         checkpoint_interval_ms: Some(0),
+        ignore_speeds: true,
         ..Tuning::default()
     };
     let mut problem = create_problem(HOT_CORE, tuning);

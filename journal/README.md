@@ -83,6 +83,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Splitting](design/splitting.md) | Guards that read no state go first, and a shared conjunct no longer makes one rule |
 | [Flat TLA+ speed](design/flat-tla-speed.md) | Fewer lookups for each state on one thread |
 | [Fork probes](design/fork-probes.md) | Small parts are read before a fork over messages, so that most of its branches are empty |
+| [Narrow keys](design/narrow-keys.md) | A table that misses is split where its rows differ, also within conditions and forks over messages |
 | [Unread values](design/unread-values.md) | `Append`, chains of filters and three idioms on bags read no whole value |
 | [Overflow areas](design/overflow-areas.md) | Unused words cost little in storage, and a depth bound narrows the layout |
 | [Canonical forms](design/canonical-forms.md) | Permutations as conditional swaps, one vector for the digest of an orbit, and a filter that keeps the least origin |

@@ -6,6 +6,20 @@ pub enum PlantedFault {
     StaleEntry,
     /// A key omits a slot that is read by its code.
     MissingRead,
+    /// A table follows a node whose reads its key omits.
+    UndeferredNode,
+    /// A condition that is followed by its parts goes on after a refutation.
+    IgnoredRefutation,
+    /// A fork that is followed by its flags skips the elements that have none.
+    SkippedRemainder,
+    /// Such a fork visits those elements first.
+    UnmergedOther,
+    /// The filter of a fork drops a flag whose branch has ended after reads that its key omits.
+    UnfilteredRead,
+    /// A successor skips a conjunct although it has changed the bag whose size is in the key of that.
+    UnwatchedSize,
+    /// A size that is summed from the flags counts each key once.
+    UnweightedFlags,
     /// A branch that ends early leaves the items of its constructors on the stack.
     LeakedItems,
     /// The variables that a node reads omit those of a subscript.
@@ -89,7 +103,7 @@ pub enum PlantedFault {
 thread_local! {
     pub static PLANTED_FAULT: std::cell::Cell<Option<PlantedFault>> = const { std::cell::Cell::new(None) };
     /// By fault, how often this thread has reached the code in which it can be planted.
-    pub static REACH_COUNTS: std::cell::RefCell<[u64; 64]> = const { std::cell::RefCell::new([0; 64]) };
+    pub static REACH_COUNTS: std::cell::RefCell<[u64; 128]> = const { std::cell::RefCell::new([0; 128]) };
 }
 
 impl PlantedFault {

@@ -53,7 +53,7 @@ pub const OCCUPANCY: u32 = 15;
 const BAG_FLAG: usize = 1 << 27;
 const WEIGHT_FLAG: usize = 1 << 26;
 
-/// Marks the cell of a deferred query among the steps of a traversal.
+/// Marks a deferred cell among the steps of a traversal.
 pub const DEFERRED_FLAG: u32 = 1 << 30;
 
 /// Wider codes select their cell through a table.
@@ -236,13 +236,17 @@ pub trait Tracer {
     /// The traversal reads the flags of a fork that are not yet known to have an empty subtree.
     fn read_flags_of_fork(&mut self) {}
 
-    /// Whether the tracer's owner visits the elements of the set in `slots` itself.
-    fn defers_elements(&mut self, _slots: std::ops::Range<usize>) -> bool {
+    /// Whether the tracer's owner knows the answer to a [`Query::BagSize`], which then reads nothing.
+    fn knows_size(&mut self, _shape: usize, _is_weighted: bool) -> bool {
         false
     }
 
-    /// Whether it follows the subtree of the next query itself.
-    fn defers_query(&self) -> bool {
+    /// Precedes the reads of a node that can be deferred, which include those of its nested tree.
+    fn begin_node(&mut self) {}
+
+    /// Follows the reads of the node in `cell`. Returns whether the tracer's owner follows that cell itself, and then
+    /// forgets those reads. `is_unknown` if the tree does not cover the state there.
+    fn defer_node(&mut self, _cell: usize, _is_unknown: bool) -> bool {
         false
     }
 }
@@ -268,7 +272,13 @@ pub fn trace_query(nodes: &[u32], node: usize, inputs: &Inputs, tracer: &mut imp
         DENSE | CLASSES => tracer.read_bits(unpack_bits(header), u32::MAX),
         MASKED | SPARSE => tracer.read_bits(unpack_bits(header), nodes[node + 1]),
         OCCUPANCY if get_operand(header) & BAG_FLAG != 0 => {
-            trace_bag(get_operand(header) % WEIGHT_FLAG, inputs, tracer);
+            let (shape, is_weighted) = (
+                get_operand(header) % WEIGHT_FLAG,
+                get_operand(header) & WEIGHT_FLAG != 0,
+            );
+            if !tracer.knows_size(shape, is_weighted) {
+                trace_bag(shape, inputs, tracer);
+            }
         }
         OCCUPANCY => (inputs.get_slots(get_operand(header)).iter())
             .for_each(|slot| tracer.read_bits(slot.bits, u32::MAX)),

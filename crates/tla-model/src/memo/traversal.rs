@@ -26,7 +26,7 @@ impl Forest {
         self.trace_cell::<_, false>(cell, inputs, steps, &mut ())
     }
 
-    /// Like `traverse`. With `DEFERS`, `steps` also gets the forks and queries that `tracer` defers.
+    /// Like `traverse`. With `DEFERS`, `steps` also gets the cells that `tracer` defers.
     #[inline(always)]
     pub fn trace_cell<T: Tracer, const DEFERS: bool>(
         &mut self,
@@ -38,45 +38,69 @@ impl Forest {
         loop {
             let node = match self.nodes[cell] {
                 EMPTY => return Ok(()),
+                UNKNOWN if DEFERS => {
+                    tracer.begin_node();
+                    if !tracer.defer_node(cell, true) {
+                        return Err(Stop::Unknown);
+                    }
+                    break;
+                }
                 UNKNOWN => return Err(Stop::Unknown),
                 fault @ ..FIRST_NODE => {
                     return Err(Stop::Fault(Fault::OUTCOMES[(fault - FIRST_FAULT) as usize]));
                 }
                 node => node as usize,
             };
-            cell = match get_kind(self.nodes[node]) {
+            if DEFERS {
+                tracer.begin_node();
+            }
+            let next_cell = match get_kind(self.nodes[node]) {
                 STEP | WRITES => {
                     steps.push(node as u32);
                     return Ok(());
                 }
                 FORK => return self.trace_fork::<T, DEFERS>(node, inputs, steps, tracer),
-                EACH => return self.trace_elements::<T, DEFERS>(node, inputs, steps, tracer),
+                EACH => {
+                    if T::IS_ACTIVE {
+                        self.trace_set(node, inputs, tracer);
+                    }
+                    if DEFERS && tracer.defer_node(cell, false) {
+                        break;
+                    }
+                    return self.trace_elements::<T, DEFERS>(node, inputs, steps, tracer);
+                }
                 CONDITION => match get_operand(self.nodes[node]) {
                     COLLECTION_OPERAND => {
-                        self.follow_collected_elements(node + 1, inputs, steps, tracer)?
+                        self.follow_collected_elements(node + 1, inputs, steps, tracer)
                     }
-                    BAG_OPERAND => self.follow_bag(node, inputs, tracer)?,
-                    _ => self.test_condition(node + 1, inputs, steps, tracer)?,
+                    BAG_OPERAND => self.follow_bag(node, inputs, tracer),
+                    _ => self.test_condition(node + 1, inputs, steps, tracer),
                 },
                 ASSIGNMENT => return self.traverse_assignment(node + 1, inputs, steps),
-                _ if DEFERS && tracer.defers_query() => {
-                    steps.push(cell as u32 | DEFERRED_FLAG);
-
-                    return Ok(());
-                }
                 _ => {
                     if T::IS_ACTIVE {
                         trace_query(&self.nodes, node, inputs, tracer);
                     }
-                    match answer_query(&self.nodes, node, inputs) {
-                        Answer::Cell(cell) => cell,
-                        Answer::Edge(descriptor, answer) => {
-                            shorten_edge(&mut self.nodes, descriptor, answer)
-                                .ok_or(Stop::Unknown)?
-                        }
-                    }
+                    self.follow_answer(node, inputs)
                 }
             };
+            if DEFERS && tracer.defer_node(cell, next_cell == Err(Stop::Unknown)) {
+                break;
+            }
+            cell = next_cell?;
+        }
+        steps.push(cell as u32 | DEFERRED_FLAG);
+        Ok(())
+    }
+
+    /// Returns the cell of the answer to the query at `node`.
+    #[inline(always)]
+    fn follow_answer(&mut self, node: usize, inputs: &Inputs) -> Result<usize, Stop> {
+        match answer_query(&self.nodes, node, inputs) {
+            Answer::Cell(cell) => Ok(cell),
+            Answer::Edge(descriptor, answer) => {
+                shorten_edge(&mut self.nodes, descriptor, answer).ok_or(Stop::Unknown)
+            }
         }
     }
 
@@ -185,7 +209,7 @@ impl Forest {
         self.find_list_cell(node + 2, &inputs.identify_bag(shape))
     }
 
-    fn find_list_cell(&self, descriptor: usize, list: &[Value]) -> Result<usize, Stop> {
+    pub(super) fn find_list_cell(&self, descriptor: usize, list: &[Value]) -> Result<usize, Stop> {
         let index = self.element_lists.get(list).ok_or(Stop::Unknown)?;
         find_edge(&self.nodes, descriptor, *index).ok_or(Stop::Unknown)
     }
@@ -210,32 +234,9 @@ impl Forest {
         steps: &mut Vec<u32>,
         tracer: &mut T,
     ) -> Result<(), Stop> {
-        if T::IS_ACTIVE {
-            let shape = &inputs.codec.layout.shapes[get_operand(self.nodes[node])];
-            if DEFERS && tracer.defers_elements(shape.slots.clone()) {
-                steps.push(node as u32);
-                return Ok(());
-            }
-            self.trace_set(node, inputs, tracer);
-        }
         self.visit_element_cells(node, inputs, |forest, cell| {
             forest.trace_cell::<T, DEFERS>(cell, inputs, steps, tracer)
         })
-    }
-
-    /// Returns the node in `cell`, if it is a fork that `tracer` defers.
-    pub fn find_deferred_fork(
-        &self,
-        cell: usize,
-        inputs: &Inputs,
-        tracer: &mut impl Tracer,
-    ) -> Option<usize> {
-        let node = Some(self.nodes[cell]).filter(|&node| node >= FIRST_NODE)? as usize;
-        let (header, shapes) = (self.nodes[node], &inputs.codec.layout.shapes);
-
-        (get_kind(header) == EACH
-            && tracer.defers_elements(shapes[get_operand(header)].slots.clone()))
-        .then_some(node)
     }
 
     /// Tells `tracer` what decides the elements of the fork `node` whose cells are not empty.
@@ -264,9 +265,7 @@ impl Forest {
         node: usize,
         inputs: &Inputs,
         cells: &mut Vec<u32>,
-        tracer: &mut impl Tracer,
     ) -> Result<(), Stop> {
-        self.trace_set(node, inputs, tracer);
         let slot = inputs.codec.layout.shapes[get_operand(self.nodes[node])]
             .slots
             .end

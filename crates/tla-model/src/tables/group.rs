@@ -1,40 +1,56 @@
 //! One table in front of some subtrees, and the choice of the subtrees that share one.
 
-use std::ops::Range;
-
 use super::MaskedTable;
-use crate::layout::{Bits, Comparability, RowLayout, ValueCodec};
-use crate::memo::Tracer;
-use crate::planted::PlantedFault;
-use crate::value::Value;
+use super::composites::Composite;
+use super::flags::FlagReader;
+use super::narrowing::{MIN_SAMPLE_LENGTH, RowSampler, count_bits};
 
-/// With fewer lookups per miss, or more entries, following the trees is faster.
+/// A table gets a narrower key once its misses exceed the sum of a constant, a large share of its first lookups, and a
+/// small share of all. A miss costs as much as about 30 lookups in an inner table.
+const FREE_MISS_COUNT: u64 = 128;
+const EARLY_LOOKUPS_PER_MISS: u64 = 8;
+const MAX_EARLY_MISS_COUNT: u64 = 1 << 11;
+const LOOKUPS_PER_MISS: u64 = 64;
+/// A root with an inner lookup in at least one of so many rows has a table of its own.
+const MAX_ROWS_PER_INNER_LOOKUP: u64 = 5;
+/// With fewer lookups per miss, or more entries, following the trees is faster than the narrowest table.
 const MIN_LOOKUPS_PER_MISS: u64 = 3;
-const MAX_ENTRY_COUNT: usize = 1 << 16;
-/// The elements of a set of more bits get tables of their own, once a table has more entries.
-const MAX_INLINE_SET_WIDTH: u32 = 8;
-const MAX_INLINE_ENTRY_COUNT: usize = 1 << 10;
-/// A table with more entries is cut: its paths end once they have read this many bits.
-const MAX_UNCUT_ENTRY_COUNT: usize = 1 << 15;
-/// Both limits grow to one entry for so many lookups, by at most the factor. A prefetched miss of the
+const MAX_ENTRY_COUNT: u64 = 1 << 16;
+/// That limit grows to one entry for so many lookups, by at most the factor. A prefetched miss of the
 /// processor's cache costs far less than following a tree.
 const LOOKUPS_PER_ENTRY: u64 = 32;
 const MAX_LIMIT_FACTOR: u64 = 8;
-const CUT_WIDTH: u32 = 8;
 /// A wider key would rarely stay folded, and its lookup costs more than several folded ones.
 const MAX_MERGED_WIDTH: u32 = 56;
 
-/// How much of its subtrees a table leaves to inner groups. Each step shortens its key, and costs lookups.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Deferral {
+#[derive(Clone, Default)]
+pub enum Mode {
     #[default]
+    Table,
+    /// The key has only what the root reads, so it cannot become narrower.
+    NarrowestTable,
+    /// The trees are followed in each row.
+    Direct,
+    /// The same, for the rows in which the table of the same cell defers its root.
+    Fallback,
+    Composite(Composite),
+}
+
+/// What a table that has missed needs.
+#[derive(PartialEq, Eq)]
+pub enum Judgment {
     Nothing,
-    /// The elements of large sets. It lists them itself where their fork is a root.
-    Elements,
-    /// Those lists too.
-    Lists,
-    /// Also the queries after the first few.
-    Queries,
+    NarrowerKey,
+    /// Even its narrowest key misses too often.
+    Removal,
+}
+
+/// Where a cell is.
+#[derive(Clone, Copy, Default)]
+pub struct Site {
+    pub task: u32,
+    /// In the nested tree of a condition or a collection.
+    pub is_nested: bool,
 }
 
 /// A subtree of the decision tree of a task.
@@ -51,17 +67,21 @@ pub struct Group {
     /// Its mask covers everything that `roots` have read for its entries.
     pub table: MaskedTable,
     pub roots: Vec<Root>,
-    /// The table is not used.
-    pub is_direct: bool,
-    /// Its root is a fork over a set, and its items are the groups of the elements.
-    pub lists_elements: bool,
-    pub deferral: Deferral,
-    /// Its traversals have met a fork over a large set.
-    pub has_forks: bool,
+    pub mode: Mode,
+    /// That of its first root.
+    pub site: Site,
+    /// The bag whose size is the tag of the table. Only an outer group has one.
+    pub sized_bag: Option<Box<FlagReader>>,
+    /// A node that reads another bit is left to an inner group.
+    pub allowed_bits: Option<Vec<u64>>,
+    /// The rows of the last misses before its key is narrowed.
+    pub sample: Vec<u64>,
+    /// Its work is the inner lookups of an outer group.
+    pub sampler: RowSampler,
+    /// Those since the last revision.
+    pub recent_inner_count: u64,
     /// Its mask has flags that a fork may since have found irrelevant.
     pub has_flag_masks: bool,
-    /// Its table has listed the elements of a fork.
-    pub has_lists: bool,
     /// Its table alone has shown that its predicates hold in all sources of the current expansion.
     pub holds_in_sources: bool,
     pub lookup_count: u64,
@@ -69,12 +89,18 @@ pub struct Group {
     pub reported_count: u64,
     window_start: u64,
     miss_count: u64,
+    /// Further misses that its key may have, because it has been widened.
+    pub granted_count: u64,
 }
 
 impl Group {
     pub fn new(roots: Vec<Root>, mask: &[u64]) -> Self {
         Self {
             table: MaskedTable::new(mask),
+            site: Site {
+                task: roots[0].task,
+                is_nested: false,
+            },
             roots,
             ..Self::default()
         }
@@ -86,87 +112,132 @@ impl Group {
         self.roots.iter().map(|root| root.task)
     }
 
-    pub fn count_bytes(&self) -> usize {
-        size_of::<Self>() + self.table.count_bytes()
+    /// Whether its table gives the same value in rows that differ only in `changed_bits`.
+    #[inline]
+    pub fn ignores_bits(&self, changed_bits: &[u64]) -> bool {
+        self.has_table()
+            && !self.table.intersects_mask(changed_bits)
+            && (self.sized_bag.as_ref()).is_none_or(|it| !it.intersects_mask(changed_bits))
     }
 
-    /// The table is judged by its size, and after `miss_window` misses. Tests lower the limits on the size by
-    /// `limit_divisor`.
-    pub fn count_miss(&mut self, miss_window: u64, limit_divisor: usize) {
-        self.miss_count += 1;
-        let (entry_count, mut is_thrashing) = (self.table.count_entries(), false);
-        if self.miss_count >= miss_window {
-            is_thrashing =
-                self.lookup_count - self.window_start < MIN_LOOKUPS_PER_MISS * miss_window;
-            (self.window_start, self.miss_count) = (self.lookup_count, 0);
-        }
-        let exceeds = |limit: usize| entry_count > limit / limit_divisor;
-        let factor = (self.lookup_count / LOOKUPS_PER_ENTRY / MAX_ENTRY_COUNT as u64)
-            .clamp(1, MAX_LIMIT_FACTOR) as usize;
-        let is_large = exceeds(MAX_INLINE_ENTRY_COUNT) || !self.table.is_folded();
-        self.deferral = match self.deferral {
-            Deferral::Nothing if self.has_forks && (is_thrashing || is_large) => Deferral::Elements,
-            Deferral::Elements
-                if self.has_lists && (is_thrashing || exceeds(MAX_UNCUT_ENTRY_COUNT)) =>
-            {
-                Deferral::Lists
-            }
-            _ if is_thrashing || entry_count > factor * MAX_ENTRY_COUNT => {
-                (self.is_direct, self.table) = (true, MaskedTable::default());
-                self.window_start = self.lookup_count;
-                return;
-            }
-            deferral
-                if deferral < Deferral::Queries
-                    && !self.lists_elements
-                    && exceeds(factor * MAX_UNCUT_ENTRY_COUNT) =>
-            {
-                Deferral::Queries
-            }
-            _ => return,
+    #[inline]
+    pub fn has_table(&self) -> bool {
+        matches!(self.mode, Mode::Table | Mode::NarrowestTable)
+    }
+
+    #[inline]
+    pub fn is_direct(&self) -> bool {
+        matches!(self.mode, Mode::Direct | Mode::Fallback)
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        let composite_bytes = match &self.mode {
+            Mode::Composite(composite) => composite.count_bytes(),
+            _ => 0,
         };
-        self.has_lists = false;
-        self.reset_table();
+        size_of::<Self>()
+            + self.table.count_bytes()
+            + 8 * (self.sample.capacity() + self.allowed_bits.as_ref().map_or(0, Vec::len))
+            + self.sampler.count_bytes()
+            + composite_bytes
+    }
+
+    /// Counts a miss in `row`. The narrowest table is judged after `miss_window` misses. Tests lower the other
+    /// limits by `limit_divisor`.
+    pub fn count_miss(&mut self, row: &[u64], miss_window: u64, limit_divisor: u64) -> Judgment {
+        self.miss_count += 1;
+        let factor =
+            (self.lookup_count / LOOKUPS_PER_ENTRY / MAX_ENTRY_COUNT).clamp(1, MAX_LIMIT_FACTOR);
+        let is_full = self.table.count_entries() as u64 > factor * MAX_ENTRY_COUNT;
+        if let Mode::NarrowestTable = self.mode {
+            let mut is_thrashing = false;
+            if self.miss_count >= miss_window {
+                is_thrashing =
+                    self.lookup_count - self.window_start < MIN_LOOKUPS_PER_MISS * miss_window;
+                (self.window_start, self.miss_count) = (self.lookup_count, 0);
+            }
+            return if is_thrashing || is_full {
+                Judgment::Removal
+            } else {
+                Judgment::Nothing
+            };
+        }
+        let allowance = FREE_MISS_COUNT
+            + self.granted_count
+            + (self.lookup_count / EARLY_LOOKUPS_PER_MISS).min(MAX_EARLY_MISS_COUNT)
+            + self.lookup_count / LOOKUPS_PER_MISS;
+        if self.miss_count * limit_divisor <= allowance.min(factor * MAX_ENTRY_COUNT / 2) {
+            return Judgment::Nothing;
+        }
+        self.sample.extend(row);
+        match self.sample.len() / row.len() >= (MIN_SAMPLE_LENGTH / limit_divisor).max(3) as usize {
+            true => Judgment::NarrowerKey,
+            false => Judgment::Nothing,
+        }
     }
 
     /// Gives a direct group another table once its lookups have grown by half. A longer trial may then fill it.
     #[inline]
     pub fn retry_table(&mut self) {
-        if self.is_direct && self.lookup_count > self.window_start + self.window_start / 2 {
-            self.reset_table();
+        if self.lookup_count > self.window_start + self.window_start / 2 {
+            self.reset_table(Mode::NarrowestTable);
         }
     }
 
     /// Starts again with an empty mask.
-    pub fn reset_table(&mut self) {
-        (self.is_direct, self.table) = (false, MaskedTable::default());
-        self.holds_in_sources = false;
+    pub fn reset_table(&mut self, mode: Mode) {
+        (self.mode, self.table) = (mode, MaskedTable::default());
+        (self.holds_in_sources, self.sample, self.sized_bag) = (false, Vec::new(), None);
         (self.window_start, self.miss_count) = (self.lookup_count, 0);
+    }
+
+    /// The mask of a fork over a set shrinks once its tree knows which flags do not matter.
+    pub fn reset_flag_masks(&mut self) {
+        if self.has_flag_masks && self.has_table() {
+            self.reset_table(self.mode.clone());
+        }
     }
 }
 
 /// The mask of a group, and its expected entries.
 type Estimate = (Vec<u64>, usize);
 
-/// Gives each root of a direct or unfolded group a new table. Merges each other group with one of the
-/// `max_distance` before it, if their table is expected to have at most `max_entry_count` entries.
+/// Gives each root of a direct, unfolded or busy group a table of its own. Merges each other group with one of the
+/// `max_distance` before it, if their table is expected to have at most `max_entry_count` entries. The groups have
+/// had `row_count` rows.
 pub fn regroup_roots(
     groups: Vec<Group>,
     word_count: usize,
     max_distance: usize,
     max_entry_count: usize,
+    row_count: u64,
 ) -> Vec<Group> {
     let mut merged: Vec<(Group, Option<Estimate>)> = Vec::new();
-    for group in groups {
+    for mut group in groups {
+        // Its key may become wider, which other roots would prevent.
+        let has_busy_roots = group.allowed_bits.is_some()
+            && MAX_ROWS_PER_INNER_LOOKUP * std::mem::take(&mut group.recent_inner_count)
+                > row_count * group.roots.len() as u64;
+        if has_busy_roots && group.roots.len() > 1 {
+            let create_group = |&root| Group {
+                allowed_bits: group.allowed_bits.clone(),
+                lookup_count: group.lookup_count,
+                reported_count: group.lookup_count,
+                sampler: group.sampler.clone(),
+                ..Group::new(vec![root], &[])
+            };
+            merged.extend(group.roots.iter().map(|root| (create_group(root), None)));
+            continue;
+        }
         let (mut mask, count) = (vec![0; word_count], group.table.count_entries());
         group.table.add_to_mask(&mut mask);
-        if group.is_direct || group.roots.len() > 1 && !group.table.is_folded() {
-            merged.extend(
-                group
-                    .roots
-                    .iter()
-                    .map(|&root| (Group::new(vec![root], &[]), None)),
-            );
+        if group.is_direct() || group.roots.len() > 1 && !group.table.is_folded() {
+            let create_group = |&root| (Group::new(vec![root], &[]), None);
+            merged.extend(group.roots.iter().map(create_group));
+            continue;
+        }
+        if group.sized_bag.is_some() || has_busy_roots {
+            merged.push((group, None));
             continue;
         }
         let candidates = merged
@@ -180,7 +251,7 @@ pub fn regroup_roots(
                         .zip(other_mask)
                         .map(|(left, right)| left | right),
                 );
-                let width: u32 = union.iter().map(|word| word.count_ones()).sum();
+                let width = count_bits(&union);
                 let is_nested = union == mask || union == *other_mask;
                 let estimate = match is_nested {
                     true => count.max(*other_count),
@@ -199,8 +270,13 @@ pub fn regroup_roots(
             Some((_, other, known, union)) => {
                 let mut roots = [&other.roots[..], &group.roots].concat();
                 roots.sort_unstable();
+                let is_narrowed = other.allowed_bits.is_some() || group.allowed_bits.is_some();
                 let group = Group {
-                    deferral: other.deferral.max(group.deferral),
+                    sampler: std::mem::take(&mut other.sampler),
+                    allowed_bits: is_narrowed.then(|| union.0.clone()),
+                    lookup_count: group.lookup_count,
+                    reported_count: group.lookup_count,
+                    window_start: group.lookup_count,
                     ..Group::new(roots, &union.0)
                 };
                 (*other, *known) = (group, Some(union));
@@ -209,66 +285,4 @@ pub fn regroup_roots(
         }
     }
     merged.into_iter().map(|(group, _)| group).collect()
-}
-
-/// Collects the bits of a row, or of a pair of rows, that a traversal reads.
-pub struct ReadMask<'a> {
-    pub layout: &'a RowLayout,
-    pub mask: &'a mut [u64],
-    pub comparability: &'a mut Comparability,
-    pub deferral: Deferral,
-    /// The bits of all queries so far.
-    pub read_width: u32,
-    pub has_forks: bool,
-    pub has_flag_masks: bool,
-}
-
-impl Tracer for ReadMask<'_> {
-    const IS_ACTIVE: bool = true;
-
-    fn read_bits(&mut self, bits: Bits, mask: u32) {
-        let (word, row_words) = (bits.word as usize, &self.layout.row_words);
-        let side = usize::from(word >= row_words.len());
-        let word =
-            side * self.layout.word_count + row_words[word - side * row_words.len()] as usize;
-        let mask = u64::from(mask) << bits.shift & bits.get_mask();
-        self.mask[word] |= mask;
-        self.read_width += mask.count_ones();
-    }
-
-    fn read_slot(&mut self, slot: usize) {
-        if PlantedFault::MissingRead.is_planted() {
-            return;
-        }
-        let (slots, side) = (
-            &self.layout.slots,
-            usize::from(slot >= self.layout.slots.len()),
-        );
-        let slot = &slots[slot - side * slots.len()];
-        slot.add_to_mask(&mut self.mask[side * self.layout.word_count..]);
-        self.read_width += slot.bits.width + slot.extension.width;
-    }
-
-    fn read_comparability(&mut self, codec: &ValueCodec, slot: usize, element: Value) {
-        let dictionary = codec.layout.slots[slot].dictionary;
-        if !(self.comparability).assume_comparable(codec, dictionary, element) {
-            self.read_slot(slot);
-        }
-    }
-
-    fn defers_elements(&mut self, slots: Range<usize>) -> bool {
-        let last = &self.layout.slots[(slots.end - 1) % self.layout.slots.len()];
-        let is_large =
-            slots.len() as u32 - 1 + last.bits.width + last.extension.width > MAX_INLINE_SET_WIDTH;
-        self.has_forks |= is_large;
-        is_large && self.deferral >= Deferral::Elements
-    }
-
-    fn read_flags_of_fork(&mut self) {
-        self.has_flag_masks = true;
-    }
-
-    fn defers_query(&self) -> bool {
-        self.deferral == Deferral::Queries && self.read_width >= CUT_WIDTH
-    }
 }

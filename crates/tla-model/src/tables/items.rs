@@ -14,12 +14,15 @@ pub const NO_ITEMS: u32 = 1;
 const BLOCK_LENGTH: usize = 4;
 const GROUP_FLAG: u32 = 1 << 31;
 
-/// A part of the outcome of a task: an effect, a group, or the refutation of a predicate.
+/// A part of the outcome of a task: an effect, a group, or the refutation of a predicate. In a nested tree, the node
+/// of a step replaces an effect.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Item(pub u32);
 
 impl Item {
     pub const REFUTED: Self = Self(!GROUP_FLAG);
+    /// An evaluation error in a nested tree.
+    pub const FAILED: Self = Self(!GROUP_FLAG - 1);
 
     pub fn from_group(id: GroupId) -> Self {
         Self(id.0 | GROUP_FLAG)
@@ -109,6 +112,12 @@ impl ItemLists {
             self.values.insert(items.into(), value as u32);
             value as u32
         })
+    }
+
+    #[inline(always)]
+    pub fn get_items(&self, value: u32) -> impl DoubleEndedIterator<Item = Item> {
+        let length = self.words[value as usize] as usize / 2;
+        (self.words[value as usize + 1..][..length].iter()).map(|&item| Item(item))
     }
 
     /// Appends the list `value` to `firings`. Returns whether it has a group.

@@ -1,16 +1,22 @@
 //! Transition tables, which answer most tasks without following their decision trees.
 //!
 //! A table serves a *group* of subtrees. Its key is the bits of a row that these have ever read, so
-//! rows with one key take the same paths. Its value lists what the paths reach. A table that grows
-//! too large leaves parts of its subtrees to *inner* groups: first each element of a large set, such as
-//! the messages in flight, and then everything after its first queries. Whatever the tables lack is left to [`TaskRunner`].
+//! rows with one key take the same paths. Its value lists what the paths reach. A table that misses
+//! too often gets a narrower key, and leaves the nodes that read other bits to *inner* groups. A fork over a set, a
+//! condition and a collection are then followed by their parts. Whatever the tables lack is left to [`TaskRunner`].
 //!
 //! Each group is looked up for a whole batch of rows, so that the cache misses overlap.
 
+mod composites;
 mod effects;
+mod flags;
+mod forks;
 mod group;
 mod items;
+mod keys;
 mod learning;
+mod narrowing;
+mod reads;
 mod table;
 
 use std::ops::Range;
@@ -25,6 +31,7 @@ pub use table::{Lookups, MaskedTable};
 use crate::buffer::reserve_buffer;
 use crate::fault::{Fallible, Fault};
 use crate::layout::{Halt, RowLayout, list_bits};
+use crate::memo::DEFAULT_MISS_WINDOW;
 use crate::tasks::TaskRunner;
 use items::{GroupId, NO_ITEMS};
 use learning::Groups;
@@ -78,6 +85,15 @@ impl TableContext<'_> {
     #[inline]
     pub fn load_inputs(&mut self, row: &[u64]) {
         (self.runner.evaluator.reader.inputs).load_rows(self.layout, row);
+    }
+
+    /// Returns 1, unless a test has lowered the limits of the policies.
+    #[inline(always)]
+    fn get_limit_divisor(&self) -> u64 {
+        match self.runner.miss_window {
+            DEFAULT_MISS_WINDOW => 1,
+            miss_window => DEFAULT_MISS_WINDOW.div_ceil(miss_window),
+        }
     }
 
     /// Precedes the growth of buffers by `bytes`. Fails if the run is stopped, as for want of that memory.
@@ -148,6 +164,8 @@ pub struct TaskTables {
     guesses: Vec<(Firing, u32)>,
     /// The rows in which the tables do not decide the current group.
     undecided_rows: Vec<u32>,
+    /// The indexes from 0 on.
+    all_rows: Vec<u32>,
     lookups: Lookups,
 }
 
@@ -177,6 +195,7 @@ impl TaskTables {
             reached: Firings::default(),
             guesses: Vec::new(),
             undecided_rows: Vec::new(),
+            all_rows: Vec::new(),
             lookups: Lookups::default(),
         }
     }
@@ -216,7 +235,7 @@ impl TaskTables {
         for group in self.groups.begin_batch(context.runner, batch) {
             let start = self.reached.get_slice().len();
             self.undecided_rows.clear();
-            if self.groups[group].is_direct {
+            if self.groups[group].is_direct() {
                 self.groups.prefetch_values(context, batch);
                 self.undecided_rows.extend(rows.clone());
             } else {
@@ -268,8 +287,7 @@ impl TaskTables {
             let group = &self.groups[id];
             if let RowOrigin::Successors(changed_bits) = origin
                 && group.holds_in_sources
-                && !group.is_direct
-                && !group.table.intersects_mask(changed_bits)
+                && group.ignores_bits(changed_bits)
             {
                 continue;
             }
@@ -320,10 +338,22 @@ impl TaskTables {
     ) -> Result<bool, Halt> {
         let (start, groups) = (self.reached.get_slice().len(), &mut self.groups);
         let row_count = batch.count_rows();
+        if row_count == 0 {
+            return Ok(false);
+        }
         groups.loaded_row = None;
-        groups[id]
-            .table
-            .guess_values(batch, row_count, &mut self.lookups);
+        let mut tags = std::mem::take(&mut groups.tags);
+        let (group, lookups) = (&groups[id], &mut self.lookups);
+        if let Some(bag) = &group.sized_bag {
+            let tags = reserve_buffer(&mut tags, row_count);
+            bag.measure_rows(context, batch, lookups.load_columns(batch, row_count), tags);
+            self.all_rows
+                .extend(self.all_rows.len() as u32..row_count as u32);
+            (group.table).guess_tagged_values(batch, &self.all_rows[..row_count], tags, lookups);
+        } else {
+            group.table.guess_values(batch, row_count, lookups);
+        }
+        groups.tags = tags;
         let (lookup_count, mut has_groups) = (groups[id].lookup_count, false);
         let values = reserve_buffer(&mut self.lookups.values, row_count.next_multiple_of(32));
         values[row_count..].fill(NO_ITEMS);
@@ -341,7 +371,12 @@ impl TaskTables {
             }
         }
         groups[id].lookup_count = lookup_count + row_count as u64;
-        while has_groups && self.follow_inner_groups(start, context, batch)? {}
+        if has_groups {
+            let first_count = self.groups.inner_lookup_count;
+            while self.follow_inner_groups(start, context, batch)? {}
+            let count = self.groups.inner_lookup_count - first_count;
+            self.groups.count_inner_lookups(id, count, context, batch);
+        }
         Ok(has_groups)
     }
 

@@ -131,13 +131,21 @@ impl Lookups {
         8 * (self.columns.len() + 2 * self.keys.len())
     }
 
-    /// Overwrites the word `key_index` of the key of each row, in the column of `keys` with that index.
+    /// Returns the words of `batch`, column by column.
     #[inline(always)]
-    fn fold_keys(&mut self, parts: &[Part], batch: RowBatch, row_count: usize, key_index: usize) {
+    pub fn load_columns(&mut self, batch: RowBatch, row_count: usize) -> &[u64] {
         let columns = reserve_buffer(&mut self.columns, batch.words.len());
         if !std::mem::replace(&mut self.has_columns, true) {
             transpose_rows(batch, row_count, columns);
         }
+        columns
+    }
+
+    /// Overwrites the word `key_index` of the key of each row, in the column of `keys` with that index.
+    #[inline(always)]
+    fn fold_keys(&mut self, parts: &[Part], batch: RowBatch, row_count: usize, key_index: usize) {
+        self.load_columns(batch, row_count);
+        let columns = &self.columns[..];
         let keys = &mut reserve_buffer(&mut self.keys, (key_index + 1) * row_count)
             [key_index * row_count..];
         keys.fill(0);

@@ -7,6 +7,7 @@ mod channels;
 mod generator;
 mod keyed;
 mod learning;
+mod narrow_keys;
 mod nesting;
 mod orbits;
 mod productions;

@@ -10,7 +10,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use crate::{Field, ScalarsetLayout};
+use crate::{Field, FieldValues, ScalarsetLayout};
 
 const MODULUS: u64 = (1 << 61) - 1;
 /// A primitive root of `MODULUS`.
@@ -94,7 +94,9 @@ impl StateChecksum {
                         Arc::clone(exponents),
                     )),
                 }
-            } else if scalarsets.is_some_and(|layout| layout.field_scalarsets[index].is_some()) {
+            } else if scalarsets
+                .is_some_and(|layout| layout.field_values[index] != FieldValues::None)
+            {
                 scalarset_fields.push((field.clone(), draw_exponent()));
             } else {
                 bit_exponents[first_bit..][..field.width as usize].fill_with(draw_exponent);

@@ -34,19 +34,24 @@ const BOUND_STORAGE: &str = "type LoopBound_: -4611686018427387903..461168601842
     function take_loop_bound_(index: 0..2): LoopBound_; var bound: LoopBound_; begin \
       bound := loop_bounds_[index]; undefine loop_bounds_[index]; return bound; end; ";
 
-/// The test of a `terminal` needs a variable of a type that has no name.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "line {line}: to export a `terminal` that uses this value, declare its type by name: \
-     it has an `enum` or `scalarset` whose name is missing or hidden"
-)]
-pub struct ExportError {
-    line: u32,
+pub enum ExportError {
+    /// The test of a `terminal` needs a variable of a type that has no name.
+    #[error(
+        "line {line}: to export a `terminal` that uses this value, declare its type by name: \
+         it has an `enum` or `scalarset` whose name is missing or hidden"
+    )]
+    UnnamedType { line: u32 },
+    #[error("line {line}: cannot export {construct}, which Rumur does not support")]
+    CmurphiConstruct { construct: &'static str, line: u32 },
 }
 
 /// Returns the text of `model` with its constant overrides applied, without fairness and `leadsto`,
 /// and with each `terminal` as a rule that changes nothing. It has the same states.
 pub fn export_model(model: &TypedModel) -> Result<String, ExportError> {
+    if let Some((construct, line)) = model.cmurphi_construct {
+        return Err(ExportError::CmurphiConstruct { construct, line });
+    }
     stacker::grow(RECURSION_STACK_BYTES, || {
         let mut exporter = Exporter::new(model, ModelFacts::new(model).into());
         exporter.find_function_writes();
@@ -54,7 +59,7 @@ pub fn export_model(model: &TypedModel) -> Result<String, ExportError> {
         exporter.rewrite_code();
         exporter.rewrite_items(&parse_items(&model.source).expect("the model was parsed before"));
         if let Some(Span { line, .. }) = exporter.unnamed_type_span {
-            return Err(ExportError { line });
+            return Err(ExportError::UnnamedType { line });
         }
         let mut output = exporter.apply_edits(0..model.source.len());
         for (function, storage) in [

@@ -12,6 +12,9 @@ pub const MAX_NESTING_DEPTH: usize = 1_000;
 /// Scalars in the state, and in any one type.
 pub const MAX_SCALAR_COUNT: usize = 1 << 16;
 
+/// Values of one union type.
+pub const MAX_UNION_SIZE: i64 = 1 << 16;
+
 /// Instances of all start states, rules and properties together.
 pub const MAX_INSTANCE_COUNT: usize = 1 << 18;
 

@@ -35,7 +35,14 @@ pub fn outline_model(model: &TypedModel) -> BTreeMap<String, [String; 2]> {
     for variable in globals {
         let scalars = model.types.list_scalars("", variable.type_id).into_iter();
         let domains: Vec<(String, &TypeKind)> = scalars
-            .map(|scalar| (scalar.name, &model.types[scalar.type_id].kind))
+            .flat_map(|scalar| {
+                let members = match &model.types[scalar.type_id].kind {
+                    TypeKind::Union { members } => members.clone(),
+                    _ => vec![scalar.type_id],
+                };
+                (members.into_iter())
+                    .map(move |member| (scalar.name.clone(), &model.types[member].kind))
+            })
             .collect();
         add_entry(
             format!("var {}", variable.name),
@@ -87,9 +94,11 @@ impl ScopeTexts {
     fn add_items(&mut self, model: &TypedModel, items: &[ast::Item], headers: &[String; 2]) {
         for ast::Spanned { node, span } in items {
             match node {
-                ast::ItemKind::Ruleset(_, items) | ast::ItemKind::Alias(_, items) => {
+                ast::ItemKind::Ruleset(_, items)
+                | ast::ItemKind::Alias(_, items)
+                | ast::ItemKind::Choose(_, items) => {
                     let mut headers = headers.clone();
-                    let is_alias = matches!(node, ast::ItemKind::Alias(..));
+                    let is_alias = !matches!(node, ast::ItemKind::Ruleset(..));
                     headers[usize::from(is_alias)] += &normalize_text(model, *span);
                     self.add_items(model, items, &headers);
                 }

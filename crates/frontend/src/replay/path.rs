@@ -1,9 +1,10 @@
 //! A path that the interpreter has run, and its trace.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use indexmap::IndexSet;
+use itertools::Itertools;
 
 use crate::fields::Shape;
 use crate::{
@@ -162,8 +163,15 @@ fn compare_sets(before: &Value, after: &Value, notation: Notation) -> Option<Ele
         return None;
     };
     let subtract = |left: &[Value], right: &[Value]| {
-        let right = HashSet::<&Value>::from_iter(right);
-        let elements = left.iter().filter(|element| !right.contains(element));
+        // An element of a Murphi multiset may occur several times.
+        let mut counts = right.iter().counts();
+        let elements = left.iter().filter(|element| match counts.get_mut(element) {
+            Some(count @ 1..) => {
+                *count -= 1;
+                false
+            }
+            _ => true,
+        });
         elements.map(|it| it.format_text(notation)).collect()
     };
     Some(ElementChanges {

@@ -10,7 +10,36 @@ use crate::typed::{
     Call, CoverId, Expression, ExpressionKind, Function, FunctionId, VariableId, VariableKind,
 };
 
+fn create_arity_error(syntax: &ast::Call, expected: usize) -> Diagnostic {
+    let (name, found) = (&syntax.name.node, syntax.arguments.len());
+    let message =
+        format!("wrong number of arguments for `{name}`: expected {expected}, found {found}");
+    Diagnostic::new(syntax.name.span, message)
+}
+
+/// Returns the two arguments of a predefined operation.
+pub(super) fn split_arguments(syntax: &ast::Call) -> Result<&[ast::Expression; 2]> {
+    (syntax.arguments[..].try_into()).map_err(|_| create_arity_error(syntax, 2))
+}
+
 impl Checker<'_> {
+    /// Whether `syntax` calls the predefined `operation`, and not a function of the model.
+    pub(super) fn calls_predefined(&self, syntax: &ast::Call, operation: &str) -> bool {
+        let current_name = (self.current_function).map(|id| &self.model.functions[id].name);
+        self.scopes.is_predefined(&syntax.name, operation)
+            && current_name != Some(&syntax.name.node)
+    }
+
+    /// Whether `syntax` is CMurphi's `UNDEFINED`.
+    pub(super) fn check_undefined(&mut self, syntax: &ast::Expression) -> bool {
+        let is_undefined =
+            (syntax.get_name()).is_some_and(|name| self.scopes.is_predefined(name, "undefined"));
+        if is_undefined {
+            self.record_cmurphi_construct("`UNDEFINED`", syntax.span);
+        }
+        is_undefined
+    }
+
     /// A function enters the symbol table after its body, which can nevertheless call it.
     fn resolve_function(&self, name: &ast::Name) -> Result<FunctionId> {
         match self.current_function {
@@ -28,12 +57,7 @@ impl Checker<'_> {
         let function = self.resolve_function(&syntax.name)?;
         let parameters = self.model.functions[function].parameters.clone();
         if parameters.len() != syntax.arguments.len() {
-            let (name, expected, found) =
-                (&syntax.name.node, parameters.len(), syntax.arguments.len());
-            let message = format!(
-                "wrong number of arguments for `{name}`: expected {expected}, found {found}"
-            );
-            return Err(Diagnostic::new(syntax.name.span, message));
+            return Err(create_arity_error(syntax, parameters.len()));
         }
         let is_recursive = self.current_function == Some(function);
         self.model.functions[function].is_recursive |= is_recursive;
@@ -100,6 +124,13 @@ impl Checker<'_> {
     ) -> Result<Expression> {
         let type_id = self.model.variables[parameter].type_id;
         if self.model.variables[parameter].kind == VariableKind::ValueParameter {
+            if self.check_undefined(syntax) {
+                return Ok(Expression::new(
+                    ExpressionKind::Undefined,
+                    type_id,
+                    syntax.span,
+                ));
+            }
             return self.check_expression_as(type_id, syntax);
         }
         let argument = self.check_expression(syntax)?;
@@ -115,7 +146,7 @@ impl Checker<'_> {
         Ok(target)
     }
 
-    fn require_writable(&self, target: &Expression, action: &str) -> Result<()> {
+    pub(super) fn require_writable(&self, target: &Expression, action: &str) -> Result<()> {
         let subject = match self
             .model
             .find_root(target)

@@ -85,7 +85,7 @@ impl Checker<'_> {
         Ok(VariableKind::Global { offset })
     }
 
-    fn add_variable(
+    pub(super) fn add_variable(
         &mut self,
         name: &str,
         span: Span,

@@ -46,8 +46,7 @@ impl Checker<'_> {
         syntax: &ast::Expression,
     ) -> Result<Expression> {
         let expression = self.check_expression(syntax)?;
-        self.require_type(expected, &expression)?;
-        Ok(expression)
+        self.convert_expression(expected, expression)
     }
 
     /// Checks a guard or the condition of a property. One with an error is replaced by `false`.
@@ -94,7 +93,10 @@ impl Checker<'_> {
                 });
             }
             ast::ExpressionKind::Chain(first, links) => {
-                let first = self.check_expression(first)?;
+                let (first, links) = match self.check_index_comparison(first, &links[0])? {
+                    Some(comparison) => (comparison, &links[1..]),
+                    None => (self.check_expression(first)?, &links[..]),
+                };
                 return links.iter().try_fold(first, |left, (operator, right)| {
                     let right = self.check_expression(right)?;
                     limit_height(self.check_operator(*operator, left, right)?)
@@ -119,6 +121,16 @@ impl Checker<'_> {
             }
             ast::ExpressionKind::Exists(quantifier, body) => {
                 self.check_quantified(ExpressionKind::Exists, quantifier, body)?
+            }
+            ast::ExpressionKind::MultisetCount(selection, predicate) => {
+                let (quantifier, predicate) = self.check_filter(selection, predicate)?;
+                (
+                    ExpressionKind::Count(quantifier.into(), predicate.into()),
+                    TypeId::INTEGER,
+                )
+            }
+            ast::ExpressionKind::Call(call) if self.calls_predefined(call, "ismember") => {
+                (self.check_is_member(call)?, TypeId::BOOLEAN)
             }
             ast::ExpressionKind::Call(call) => self.check_function_call(call)?,
             ast::ExpressionKind::IsUndefined(operand) => self.check_is_undefined(operand)?,
@@ -146,6 +158,19 @@ impl Checker<'_> {
     }
 
     fn check_name(&self, name: &ast::Name) -> Result<Expression> {
+        let value = self.resolve_value(name)?;
+        if (value.find_variable()).is_some_and(|id| self.model.index_sources.contains_key(&id)) {
+            let message = format!(
+                "`{}` is the index of a multiset, which has no order; it can only select an element, \
+                 or be compared with another index by `=` or `!=`",
+                name.node
+            );
+            return Err(Diagnostic::new(name.span, message));
+        }
+        Ok(value)
+    }
+
+    pub(super) fn resolve_value(&self, name: &ast::Name) -> Result<Expression> {
         let (kind, type_id) = self
             .scopes
             .resolve_name(name, "variable or constant", |symbol| match symbol {
@@ -194,6 +219,9 @@ impl Checker<'_> {
                     element,
                 )
             }
+            (ast::Selector::Index(index), TypeKind::Multiset { .. }) => {
+                return self.check_element(base, index, span);
+            }
             (ast::Selector::Field(_), _) => return Err(self.create_mismatch("a record", &base)),
             (ast::Selector::Index(_), _) => return Err(self.create_mismatch("an array", &base)),
         };
@@ -206,13 +234,15 @@ impl Checker<'_> {
     ) -> Result<(ExpressionKind, TypeId)> {
         let condition = self.check_expression_as(TypeId::BOOLEAN, condition)?;
         let if_true = self.check_expression(if_true)?;
+        let if_false = self.check_expression(if_false)?;
         let is_integer = self.model.types.is_integer(if_true.type_id);
         let type_id = if is_integer {
             TypeId::INTEGER
         } else {
-            if_true.type_id
+            self.unify_types(if_true.type_id, if_false.type_id, if_false.span)?
         };
-        let if_false = self.check_expression_as(type_id, if_false)?;
+        let if_true = self.convert_expression(type_id, if_true)?;
+        let if_false = self.convert_expression(type_id, if_false)?;
         let operands = Box::new([condition, if_true, if_false]);
         Ok((ExpressionKind::Conditional(operands), type_id))
     }
@@ -233,12 +263,18 @@ impl Checker<'_> {
     /// Declares the quantifier's variable in the current scope.
     pub(super) fn check_quantifier(&mut self, syntax: &ast::Quantifier) -> Result<Quantifier> {
         let span = syntax.name.span.extend_to(syntax.domain.span);
+        if syntax.is_chained {
+            self.record_cmurphi_construct("a loop header with several variables", span);
+        }
         let (domain, type_id) = match &syntax.domain.node {
             ast::Domain::Type(domain) => (Domain::Type, self.check_scalar_type(domain)?.0),
             ast::Domain::Interval { from, to, step } => {
                 let mut check_integer = |syntax| self.check_expression_as(TypeId::INTEGER, syntax);
                 let (from, to) = (check_integer(from)?, check_integer(to)?);
                 let step = step.as_deref().map(check_integer).transpose()?;
+                let default_step = (self.model.has_cmurphi_semantics)
+                    .then(|| Expression::new(ExpressionKind::Constant(1), TypeId::INTEGER, span));
+                let step = step.or(default_step);
                 // With `by`, a loop may be empty, so only a step of 0 is invalid.
                 let can_be_invalid = match &step {
                     Some(step) => is_constant(step) && evaluate_constant(step)? == 0,

@@ -4,6 +4,7 @@ mod calls;
 mod constants;
 mod declarations;
 mod expressions;
+mod multisets;
 mod operators;
 mod overrides;
 mod recovery;
@@ -11,10 +12,11 @@ mod rules;
 mod scope;
 mod statements;
 mod types;
+mod unions;
 
 use crate::error::{Diagnostic, Result};
 use crate::syntax::ast;
-use crate::typed::{FunctionId, TypedModel};
+use crate::typed::{FunctionId, Span, TypedModel};
 
 #[derive(Default)]
 struct Checker<'a> {
@@ -37,12 +39,21 @@ pub fn check_model(
     items: &[ast::Item],
     overrides: &[(String, String)],
 ) -> std::result::Result<TypedModel, Vec<Diagnostic>> {
-    let mut checker = Checker {
-        overrides,
-        ..Checker::default()
+    let run_checker = |has_cmurphi_semantics| {
+        let mut checker = Checker {
+            overrides,
+            ..Checker::default()
+        };
+        checker.model.has_cmurphi_semantics = has_cmurphi_semantics;
+        if let Err(diagnostic) = checker.check_items(items) {
+            checker.record_error(diagnostic);
+        }
+        checker
     };
-    if let Err(diagnostic) = checker.check_items(items) {
-        checker.record_error(diagnostic);
+    let mut checker = run_checker(false);
+    // The semantics also apply to the code before the declaration that selects them.
+    if checker.model.has_cmurphi_semantics {
+        checker = run_checker(true);
     }
     if !checker.diagnostics.is_empty() {
         return Err(checker.diagnostics);
@@ -73,6 +84,10 @@ pub fn check_model(
 }
 
 impl Checker<'_> {
+    fn record_cmurphi_construct(&mut self, description: &'static str, span: Span) {
+        (self.model.cmurphi_construct).get_or_insert((description, span.line));
+    }
+
     /// Runs `check` in a new scope.
     fn with_scope<T>(&mut self, check: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.scopes.push_scope();

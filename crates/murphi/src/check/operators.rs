@@ -1,7 +1,7 @@
 //! Binary operators.
 
 use super::Checker;
-use crate::error::Result;
+use crate::error::{Diagnostic, Result};
 use crate::syntax::ast::Operator;
 use crate::typed::{BinaryOperator, Expression, ExpressionKind, TypeId};
 
@@ -18,10 +18,14 @@ impl Checker<'_> {
             _ => operator,
         };
         let (operand_type, result_type) = get_signature(operator, left.type_id);
-        self.require_type(operand_type, &left)?;
-        self.require_type(operand_type, &right)?;
         let span = left.span.extend_to(right.span);
-        let mut left = left;
+        if self.model.types[operand_type].has_multiset {
+            let message = "values that contain a multiset cannot be compared; use `MultisetCount`";
+            return Err(Diagnostic::new(span, message));
+        }
+        let operand_type = self.unify_types(operand_type, right.type_id, span)?;
+        let mut left = self.convert_expression(operand_type, left)?;
+        let right = self.convert_expression(operand_type, right)?;
         let kind = match (operator, &mut left.kind) {
             (Operator::And, ExpressionKind::And(operands))
             | (Operator::Or, ExpressionKind::Or(operands)) => {

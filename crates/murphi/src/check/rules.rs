@@ -8,7 +8,7 @@ use crate::error::{Diagnostic, Result};
 use crate::limits::{MAX_HEADER_BYTES, MAX_INSTANCE_COUNT};
 use crate::syntax::ast;
 use crate::typed::{
-    Alias, Domain, Expression, Header, Leadsto, Property, Rule, RulesetParameter, Span,
+    Alias, Domain, Expression, Header, Leadsto, Property, Quantifier, Rule, RulesetParameter, Span,
 };
 
 /// The rulesets and aliases that enclose the current item.
@@ -19,12 +19,20 @@ pub struct RuleContext {
     source_bytes: usize,
 }
 
+/// The header of a ruleset, an alias or a `choose`.
+enum Group<'a> {
+    Ruleset(&'a [ast::Quantifier]),
+    Alias(&'a [ast::NameGroup<ast::Expression>]),
+    Choose(&'a [ast::Selection]),
+}
+
 impl Checker<'_> {
     pub(super) fn check_items(&mut self, items: &[ast::Item]) -> Result<()> {
         items.iter().try_for_each(|item| self.check_item(item))
     }
 
     fn check_item(&mut self, item: &ast::Item) -> Result<()> {
+        self.check_choice_context(item)?;
         match &item.node {
             ast::ItemKind::Section(section) => {
                 self.check_section(section)?;
@@ -53,33 +61,65 @@ impl Checker<'_> {
             }
             ast::ItemKind::Property(property) => self.check_property(property, item.span)?,
             ast::ItemKind::Ruleset(quantifiers, items) => {
-                self.check_group(&quantifiers.node, &[], quantifiers.span, items)?
+                self.check_group(Group::Ruleset(&quantifiers.node), quantifiers.span, items)?
             }
             ast::ItemKind::Alias(aliases, items) => {
-                self.check_group(&[], &aliases.node, aliases.span, items)?
+                self.check_group(Group::Alias(&aliases.node), aliases.span, items)?
+            }
+            ast::ItemKind::Choose(selections, items) => {
+                self.check_group(Group::Choose(&selections.node), selections.span, items)?
             }
         }
         Ok(())
     }
 
-    /// Checks the `items` of a ruleset or an alias whose header is at `span`.
-    fn check_group(
-        &mut self,
-        quantifiers: &[ast::Quantifier],
-        aliases: &[ast::NameGroup<ast::Expression>],
-        span: Span,
-        items: &[ast::Item],
-    ) -> Result<()> {
+    /// Refuses the items that have no meaning for an element of a multiset.
+    fn check_choice_context(&self, item: &ast::Item) -> Result<()> {
+        let mut parameters = self.context.parameters.iter();
+        let message = match &item.node {
+            _ if !parameters.any(|it| self.model.index_sources.contains_key(&it.variable)) => {
+                return Ok(());
+            }
+            ast::ItemKind::StartState { .. } => "a start state within `choose` is not supported",
+            ast::ItemKind::Property(_) => {
+                "a property within `choose` is not supported; use `MultisetCount`"
+            }
+            ast::ItemKind::Rule {
+                fairness: Some(_), ..
+            } => {
+                "a fair rule within `choose` is not supported, because an element has no identity across steps; \
+                 use a ruleset over the values of the elements"
+            }
+            _ => return Ok(()),
+        };
+        Err(Diagnostic::new(item.span, message))
+    }
+
+    fn bind_group(&mut self, group: Group) -> Result<()> {
+        match group {
+            Group::Ruleset(quantifiers) => quantifiers.iter().try_for_each(|syntax| {
+                let quantifier = self.check_quantifier(syntax)?;
+                self.add_parameter(quantifier)
+            }),
+            Group::Choose(selections) => selections.iter().try_for_each(|syntax| {
+                let quantifier = self.check_selection(syntax)?;
+                self.add_parameter(quantifier)
+            }),
+            Group::Alias(aliases) => {
+                let aliases = self.check_aliases(aliases)?;
+                self.context.aliases.extend(aliases);
+                Ok(())
+            }
+        }
+    }
+
+    /// Checks the `items` of a group whose header is at `span`.
+    fn check_group(&mut self, group: Group, span: Span, items: &[ast::Item]) -> Result<()> {
         let source_bytes = self.context.source_bytes;
         let (parameter_count, alias_count) =
             (self.context.parameters.len(), self.context.aliases.len());
         self.with_scope(|checker| {
-            for quantifier in quantifiers {
-                let parameter = checker.check_ruleset_parameter(quantifier)?;
-                checker.context.parameters.push(parameter);
-            }
-            let aliases = checker.check_aliases(aliases)?;
-            checker.context.aliases.extend(aliases);
+            checker.bind_group(group)?;
             checker.context.source_bytes += (span.end - span.start) as usize;
             checker.check_items(items)
         })?;
@@ -89,11 +129,10 @@ impl Checker<'_> {
         Ok(())
     }
 
-    fn check_ruleset_parameter(&mut self, syntax: &ast::Quantifier) -> Result<RulesetParameter> {
-        let quantifier = self.check_quantifier(syntax)?;
+    fn add_parameter(&mut self, quantifier: Quantifier) -> Result<()> {
         let variable = quantifier.variable;
         let (first, step, count) = match &quantifier.domain {
-            Domain::Type => {
+            Domain::Type | Domain::Multiset(_) => {
                 let bounds = self
                     .model
                     .types
@@ -105,12 +144,16 @@ impl Checker<'_> {
                 evaluate_interval(from, to, step.as_ref(), quantifier.span)?
             }
         };
-        Ok(RulesetParameter {
+        self.context.parameters.push(RulesetParameter {
             variable,
             first,
             step,
             count,
-        })
+        });
+        if let Domain::Multiset(source) = quantifier.domain {
+            self.context.aliases.push(source);
+        }
+        Ok(())
     }
 
     /// `index` counts the earlier declarations of the same `kind`.

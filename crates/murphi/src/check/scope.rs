@@ -53,6 +53,13 @@ impl Scopes {
         self.local_names.is_empty()
     }
 
+    /// Whether `name` is the predefined `word`, which ignores case and which any declaration hides.
+    pub fn is_predefined(&self, name: &Name, word: &str) -> bool {
+        name.node.eq_ignore_ascii_case(word)
+            && self.declarations.get(&name.node).is_none_or(Vec::is_empty)
+            && !self.invalid_names.contains(&name.node)
+    }
+
     pub fn invalidate_names(&mut self, names: &[Name]) {
         (self.invalid_names).extend(names.iter().map(|name| name.node.clone()));
     }
@@ -120,13 +127,16 @@ impl Scopes {
 
     fn suggest_correction(&self, name: &str) -> String {
         if name.eq_ignore_ascii_case("undefined") {
-            return "; use the `undefine` statement or `isundefined(...)`".to_owned();
+            return "; it can only be assigned or passed, so test for it with `isundefined(...)`"
+                .to_owned();
         }
         if let Some((message, _)) = explain_operator_word(name) {
             return format!("; {message}");
         }
         if name.to_ascii_lowercase().starts_with("multiset") {
-            return "; multisets are not supported, so count each element in an array".to_owned();
+            return "; the operations are `MultisetAdd(value, m)`, `MultisetRemove(i, m)`, \
+                `MultisetRemovePred(i: m, condition)` and `MultisetCount(i: m, condition)`"
+                .to_owned();
         }
         let visible = (self.declarations.iter())
             .filter(|(_, declarations)| !declarations.is_empty())

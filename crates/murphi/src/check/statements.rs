@@ -22,6 +22,9 @@ impl Checker<'_> {
         Ok(Some(match &syntax.node {
             ast::StatementKind::Assign(target, value) => {
                 let target = self.check_target(target)?;
+                if self.check_undefined(value) {
+                    return Ok(Some(StatementKind::Undefine(target)));
+                }
                 let value = self.check_expression_as(target.type_id, value)?;
                 StatementKind::Assign { target, value }
             }
@@ -55,6 +58,15 @@ impl Checker<'_> {
                     body: checker.check_statements(body)?,
                 })
             })?,
+            ast::StatementKind::MultisetRemovePred(selection, predicate) => {
+                self.check_remove_matching(selection, predicate, syntax.span)?
+            }
+            ast::StatementKind::Call(call) if self.calls_predefined(call, "multisetadd") => {
+                self.check_add(call)?
+            }
+            ast::StatementKind::Call(call) if self.calls_predefined(call, "multisetremove") => {
+                self.check_remove(call, syntax.span)?
+            }
             ast::StatementKind::Call(call) => StatementKind::Call(self.check_call(call)?),
             ast::StatementKind::Return(value) => {
                 StatementKind::Return(self.check_return(value.as_ref(), syntax.span)?)

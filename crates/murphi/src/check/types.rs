@@ -33,6 +33,7 @@ impl TypeTable {
                 fields.iter_mut().map(|field| &mut field.type_id).collect()
             }
             TypeKind::Array { index, element } => vec![index, element],
+            TypeKind::Multiset { element, .. } => vec![element],
             _ => Vec::new(),
         };
         let mut depth = 0;
@@ -55,13 +56,7 @@ impl Checker<'_> {
         let span = syntax.span;
         match &syntax.node {
             ast::TypeKind::Boolean => Ok(TypeId::BOOLEAN),
-            ast::TypeKind::Named(name) => {
-                self.scopes
-                    .resolve_name(name, "type", |symbol| match symbol {
-                        Symbol::Type(type_id) => Some(type_id),
-                        _ => None,
-                    })
-            }
+            ast::TypeKind::Named(name) => self.resolve_type(name),
             ast::TypeKind::Range(bounds) => self.check_range(bounds, span),
             ast::TypeKind::Enum(names) => {
                 let members = names.iter().map(|name| name.node.clone()).collect();
@@ -87,7 +82,19 @@ impl Checker<'_> {
                 let scalar_count = length.saturating_mul(self.model.types[element].scalar_count);
                 self.add_type(TypeKind::Array { index, element }, scalar_count, span)
             }
+            ast::TypeKind::Union(members) => self.check_union(members, span),
+            ast::TypeKind::Multiset { capacity, element } => {
+                self.check_multiset(capacity, element, span)
+            }
         }
+    }
+
+    pub(super) fn resolve_type(&self, name: &ast::Name) -> Result<TypeId> {
+        self.scopes
+            .resolve_name(name, "type", |symbol| match symbol {
+                Symbol::Type(type_id) => Some(type_id),
+                _ => None,
+            })
     }
 
     /// Returns the type and its bounds.
@@ -149,7 +156,12 @@ impl Checker<'_> {
         self.add_type(TypeKind::Record { fields }, offset, span)
     }
 
-    fn add_type(&mut self, kind: TypeKind, scalar_count: usize, span: Span) -> Result<TypeId> {
+    pub(super) fn add_type(
+        &mut self,
+        kind: TypeKind,
+        scalar_count: usize,
+        span: Span,
+    ) -> Result<TypeId> {
         if let Some(&type_id) = self.type_table.ids.get(&kind) {
             return Ok(type_id);
         }
@@ -166,7 +178,14 @@ impl Checker<'_> {
                 format!("the type exceeds the nesting limit of {MAX_NESTING_DEPTH} levels"),
             ));
         }
+        let types = &self.model.types;
+        let has_multiset = match &kind {
+            TypeKind::Record { fields } => fields.iter().any(|it| types[it.type_id].has_multiset),
+            &TypeKind::Array { element, .. } => types[element].has_multiset,
+            kind => matches!(kind, TypeKind::Multiset { .. }),
+        };
         self.model.types.0.push(Type {
+            has_multiset,
             name: None,
             kind,
             scalar_count,
@@ -187,6 +206,14 @@ impl Checker<'_> {
             (TypeKind::Record { fields }, None) => {
                 let names: Vec<_> = fields.iter().map(|field| field.name.as_str()).collect();
                 format!("a record with fields {{ {} }}", names.join(", "))
+            }
+            (TypeKind::Union { members }, None) => {
+                let members = members.iter().map(|&member| self.describe_type(member));
+                format!("a union of {}", Vec::from_iter(members).join(" and "))
+            }
+            (&TypeKind::Multiset { element, .. }, None) => {
+                let capacity = self.model.types.get_entries(type_id).count;
+                format!("multiset [{capacity}] of {}", self.describe_type(element))
             }
             (&TypeKind::Array { index, element }, None) => {
                 format!(

@@ -105,7 +105,7 @@ impl Exporter<'_> {
         items: &[Item],
     ) {
         let mut aliases = Vec::new();
-        for Quantifier { name, domain } in quantifiers {
+        for Quantifier { name, domain, .. } in quantifiers {
             let Domain::Interval { .. } = domain.node else {
                 continue;
             };

@@ -69,6 +69,7 @@ impl Exporter<'_> {
         let declaration = &self.model.types[type_id];
         let format_structure = || {
             Some(match &declaration.kind {
+                TypeKind::Union { .. } | TypeKind::Multiset { .. } => return None,
                 TypeKind::Boolean => "boolean".to_owned(),
                 TypeKind::Integer => format!("-{0}..{0}", i64::MAX / 2),
                 TypeKind::Range { low, high } => format!("{low}..{high}"),

@@ -212,7 +212,7 @@ fn describe_header(model: &TypedModel, header: &Header) -> Declaration {
             argument_texts: Vec::new(),
             name: variable.name.clone(),
             domain: Some(values.map(|value| schema.describe_scalar(value)).collect()),
-            is_actor: model.types.is_scalarset(variable.type_id),
+            is_actor: model.types.has_scalarset_member(variable.type_id),
         }
     };
     Declaration {

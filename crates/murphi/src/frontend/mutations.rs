@@ -153,7 +153,9 @@ impl Mutator<'_> {
                 self.mutate_statements(&body.statements);
             }
             ItemKind::Property(property) => self.mutate_property(property, item.span),
-            ItemKind::Ruleset(_, items) | ItemKind::Alias(_, items) => {
+            ItemKind::Ruleset(_, items)
+            | ItemKind::Alias(_, items)
+            | ItemKind::Choose(_, items) => {
                 items
                     .iter()
                     .for_each(|item| ensure_stack(|| self.mutate_item(item)));
@@ -276,7 +278,10 @@ impl Mutator<'_> {
                 self.add_mutation(MutationKind::Effect, statement.span, "");
                 self.mutate_value(value);
             }
-            StatementKind::Clear(_) | StatementKind::Undefine(_) | StatementKind::Call(_) => {
+            StatementKind::Clear(_)
+            | StatementKind::Undefine(_)
+            | StatementKind::Call(_)
+            | StatementKind::MultisetRemovePred(..) => {
                 self.add_mutation(MutationKind::Effect, statement.span, "");
             }
             StatementKind::If(branches, otherwise) => {

@@ -6,8 +6,8 @@ use fleetcheck_frontend::{Encoding, Value};
 use fleetcheck_model::Layout;
 
 use crate::TypedModel;
-use crate::interpreter::{Slot, State};
-use crate::typed::{TypeId, TypeKind, Types, VariableKind};
+use crate::interpreter::{Slot, State, normalize_multisets};
+use crate::typed::{Entries, TypeId, TypeKind, Types, VariableKind};
 
 /// The size up to which the values of a scalarset are named in advance.
 const MAX_LISTED_SIZE: i64 = 256;
@@ -15,11 +15,19 @@ const MAX_LISTED_SIZE: i64 = 256;
 /// A type, with the names that its values hold.
 pub(super) enum Schema {
     Boolean,
-    Integer { low: i64, high: i64 },
+    Integer {
+        low: i64,
+        high: i64,
+    },
     Symbols(Vec<Arc<str>>),
-    Scalarset { prefix: String, size: i64 },
+    Scalarset {
+        prefix: String,
+        size: i64,
+    },
     Record(Vec<(Arc<str>, Schema)>),
     Array(Vec<Value>, Box<Schema>),
+    /// Its value is a set in which an element may occur several times.
+    Multiset(Entries, Box<Schema>),
 }
 
 impl Schema {
@@ -32,7 +40,8 @@ impl Schema {
                 let prefix = format!("{name}_");
                 Self::Scalarset { prefix, size }
             }
-            (TypeKind::Enum { .. }, _) | (TypeKind::Scalarset { .. }, Some(_)) => {
+            (TypeKind::Enum { .. } | TypeKind::Union { .. }, _)
+            | (TypeKind::Scalarset { .. }, Some(_)) => {
                 let names = (low..=high).map(|value| types.format_value(type_id, value).into());
                 Self::Symbols(names.collect())
             }
@@ -46,6 +55,9 @@ impl Schema {
                 let index = Self::new(types, index);
                 let keys = (low..=high).map(|value| index.describe_scalar(value));
                 Self::Array(keys.collect(), Self::new(types, element).into())
+            }
+            (&TypeKind::Multiset { element, .. }, _) => {
+                Self::Multiset(types.get_entries(type_id), Self::new(types, element).into())
             }
             _ => Self::Integer { low, high },
         }
@@ -93,6 +105,13 @@ impl Schema {
                     .map(|key| (key.clone(), element.read_value(slots))))
                 .collect(),
             ),
+            Self::Multiset(entries, element) => {
+                let read_entry = |_| {
+                    let flag = slots.next().copied().flatten();
+                    flag.and(Some(element.read_value(slots)))
+                };
+                Value::Set((0..entries.count).filter_map(read_entry).collect())
+            }
             _ => (slots.next().copied().flatten())
                 .map_or(Value::Undefined, |value| self.describe_scalar(value)),
         }
@@ -108,7 +127,19 @@ impl Schema {
             (Self::Array(keys, element), Value::Map(entries)) if keys.len() == entries.len() => {
                 (entries.iter()).try_for_each(|entry| element.write_value(&entry.1, slots))
             }
-            (Self::Record(_) | Self::Array(..), _) => None,
+            (Self::Multiset(entries, element), Value::Set(values))
+                if values.len() <= entries.count =>
+            {
+                let start = slots.len();
+                for value in values {
+                    slots.push(Some(0));
+                    element.write_value(value, slots)?;
+                }
+                slots.resize(start + entries.count_scalars(), None);
+                normalize_multisets(&[(start, *entries)], slots);
+                Some(())
+            }
+            (Self::Record(_) | Self::Array(..) | Self::Multiset(..), _) => None,
             _ => {
                 slots.push(match value {
                     Value::Undefined => None,

@@ -14,7 +14,7 @@ const MAX_STEP_COUNT: u64 = 1 << 28;
 
 /// Why an evaluation ends early.
 pub(super) enum Interrupt {
-    /// An `assume` statement is false.
+    /// An `assume` statement is false, or a `choose` has a free entry.
     Abandoned,
     Failed(Box<Failure>),
 }
@@ -67,7 +67,14 @@ impl<'a> Evaluation<'a> {
         for (parameter, &argument) in header.parameters.iter().zip(arguments) {
             self.bind_value(parameter.variable, &[Some(argument)]);
         }
-        self.bind_aliases(&header.aliases)
+        for alias in &header.aliases {
+            self.bind_aliases(std::slice::from_ref(alias))?;
+            let choice = self.model.find_choice(header, alias.variable);
+            if choice.is_some_and(|index| !self.is_occupied(index)) {
+                return Err(Interrupt::Abandoned);
+            }
+        }
+        Ok(())
     }
 
     pub fn bind_aliases(&mut self, aliases: &[Alias]) -> Evaluated<()> {

@@ -6,7 +6,8 @@ use super::Slot;
 use super::evaluation::{Address, Evaluated, Evaluation, fail_at};
 use crate::ensure_stack;
 use crate::typed::{
-    BinaryOperator, Expression, ExpressionKind, Quantifier, TypeId, TypeKind, UnaryOperator,
+    BinaryOperator, Expression, ExpressionKind, NULL_VALUE, Quantifier, TypeId, TypeKind,
+    UnaryOperator,
 };
 
 impl Evaluation<'_> {
@@ -14,7 +15,7 @@ impl Evaluation<'_> {
         Ok(self.evaluate_scalar(expression)? != 0)
     }
 
-    /// Evaluates an expression of a scalar type. An undefined value fails.
+    /// Evaluates an expression of a scalar type. An undefined value fails, unless its type is nullable.
     pub fn evaluate_scalar(&mut self, expression: &Expression) -> Evaluated<i64> {
         ensure_stack(|| match &expression.kind {
             ExpressionKind::Constant(value) => Ok(*value),
@@ -61,7 +62,53 @@ impl Evaluation<'_> {
                 let address = self.locate_designator(operand)?;
                 Ok(self.read_slots(address, 1)[0].is_none().into())
             }
+            ExpressionKind::Undefined => self.require_defined(None, expression),
+            ExpressionKind::Convert(operand) => {
+                let slot = self.evaluate_nullable(operand)?;
+                self.require_defined(
+                    self.convert_slot(slot, operand, expression.type_id)?,
+                    expression,
+                )
+            }
+            ExpressionKind::IsMember(operand, member) => {
+                let slot = self.evaluate_nullable(operand)?;
+                let resolve = |value| self.model.types.resolve_member(operand.type_id, value).0;
+                Ok((slot.map(resolve) == Some(*member)).into())
+            }
+            ExpressionKind::Count(quantifier, predicate) => {
+                let mut count = 0;
+                let _ = self.iterate_quantifier(quantifier, |evaluation| {
+                    count += evaluation.evaluate_scalar(predicate)?;
+                    Ok(ControlFlow::<()>::Continue(()))
+                })?;
+                Ok(count)
+            }
+            &ExpressionKind::SameEntry(left, right) => {
+                Ok((self.locate_entry(left) == self.locate_entry(right)).into())
+            }
         })
+    }
+
+    /// Like `evaluate_scalar`, but the undefined value of a nullable type is `None`.
+    pub fn evaluate_nullable(&mut self, expression: &Expression) -> Evaluated<Slot> {
+        let value = self.evaluate_scalar(expression)?;
+        Ok((value != NULL_VALUE || !self.model.is_nullable(expression.type_id)).then_some(value))
+    }
+
+    /// Converts `slot`, the value of `operand`.
+    fn convert_slot(&self, slot: Slot, operand: &Expression, target: TypeId) -> Evaluated<Slot> {
+        let (types, Some(value)) = (&self.model.types, slot) else {
+            return Ok(None);
+        };
+        if let Some(converted) = types.convert_value(value, operand.type_id, target) {
+            return Ok(Some(converted));
+        }
+        let value = types.format_value(operand.type_id, value);
+        let target = types[target].name.as_deref().unwrap_or("the required type");
+        self.fail_with_source(
+            &format!("value {value} is not a member of {target} in"),
+            operand,
+        )
     }
 
     /// Evaluates an expression of any type. A designator may be undefined in any part.
@@ -73,8 +120,17 @@ impl Evaluation<'_> {
                     .read_slots(address, self.count_slots(expression.type_id))
                     .to_vec())
             }
+            ExpressionKind::Undefined => Ok(vec![None; self.count_slots(expression.type_id)]),
+            ExpressionKind::Convert(operand) => {
+                let slot = self.evaluate_slots(operand)?[0];
+                Ok(vec![self.convert_slot(
+                    slot,
+                    operand,
+                    expression.type_id,
+                )?])
+            }
             _ if self.model.types.is_scalar(expression.type_id) => {
-                Ok(vec![Some(self.evaluate_scalar(expression)?)])
+                Ok(vec![self.evaluate_nullable(expression)?])
             }
             ExpressionKind::Conditional(operands) => {
                 let branch = self.select_branch(operands)?;
@@ -88,6 +144,9 @@ impl Evaluation<'_> {
     pub fn locate_designator(&mut self, designator: &Expression) -> Evaluated<Address> {
         let types = &self.model.types;
         match &designator.kind {
+            _ if let Some((multiset, index)) = self.model.match_element(designator) => {
+                ensure_stack(|| self.locate_element(multiset, index, designator.span))
+            }
             ExpressionKind::Variable(variable) => Ok(self.locate_variable(*variable)),
             ExpressionKind::Field { record, field } => {
                 let TypeKind::Record { fields } = &types[record.type_id].kind else {
@@ -104,7 +163,9 @@ impl Evaluation<'_> {
                     unreachable!("the operand of an index is an array")
                 };
                 let base = ensure_stack(|| self.locate_designator(array))?;
-                let value = self.evaluate_scalar(index)?;
+                let Some(value) = self.evaluate_nullable(index)? else {
+                    return self.fail_with_source("read of undefined value", index);
+                };
                 let offset = self.check_range(value, index_type, "index", designator)?;
                 Ok(base + offset as usize * self.count_slots(element))
             }
@@ -134,7 +195,11 @@ impl Evaluation<'_> {
     }
 
     fn require_defined(&self, slot: Slot, expression: &Expression) -> Evaluated<i64> {
-        slot.map_or_else(
+        let null = self
+            .model
+            .is_nullable(expression.type_id)
+            .then_some(NULL_VALUE);
+        slot.or(null).map_or_else(
             || self.fail_with_source("read of undefined value", expression),
             Ok,
         )

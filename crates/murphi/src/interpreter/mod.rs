@@ -6,6 +6,7 @@
 mod conjuncts;
 mod evaluation;
 mod expressions;
+mod multisets;
 mod statements;
 
 use std::collections::BTreeSet;
@@ -13,9 +14,10 @@ use std::collections::BTreeSet;
 use fleetcheck_model::{CancellationToken, Failure, Instance, Layout};
 
 use crate::TypedModel;
-use crate::typed::{CoverId, Header, Property, Rule};
+use crate::typed::{CoverId, Entries, Header, Property, Rule};
 use evaluation::{Evaluation, Interrupt};
 pub(crate) use expressions::apply_operator;
+pub use multisets::normalize_multisets;
 
 /// The value of one scalar; `None` is undefined.
 pub type Slot = Option<i64>;
@@ -86,6 +88,7 @@ pub struct Interpreter<'m> {
     /// The properties of any kind that can reach a `cover` statement.
     covering_properties: Vec<Instantiation<'m, Property>>,
     assumptions: Vec<Instantiation<'m, Property>>,
+    multisets: Vec<(usize, Entries)>,
     /// The canonical encoding, for callers that store many states. Evaluation does not use it.
     pub layout: Layout,
     /// Once it is set, every evaluation fails as if it had reached a limit.
@@ -116,6 +119,7 @@ impl<'m> Interpreter<'m> {
             cover_properties: instantiate_all(covers),
             covering_properties: instantiate_all(covering_properties.enumerate()),
             assumptions: instantiate_all(model.assumptions.iter().enumerate()),
+            multisets: model.list_state_multisets(),
             layout: model.create_layout(),
             stop: CancellationToken::default(),
         }
@@ -129,7 +133,11 @@ impl<'m> Interpreter<'m> {
     pub fn fire_rule(&self, rule: &Instantiation<Rule>, state: &[Slot]) -> Firing {
         let mut evaluation = Evaluation::new(self, state);
         let effect = match evaluation.run_rule(rule.declaration, &rule.arguments) {
-            Ok(true) => self.apply_assumptions(evaluation.globals.into_owned()),
+            Ok(true) => {
+                let mut successor = evaluation.globals.into_owned();
+                normalize_multisets(&self.multisets, &mut successor);
+                self.apply_assumptions(successor)
+            }
             Ok(false) | Err(Interrupt::Abandoned) => Effect::Disabled,
             Err(Interrupt::Failed(failure)) => Effect::Failed(*failure),
         };

@@ -84,7 +84,10 @@ impl Evaluation<'_> {
     fn run_simple_statement(&mut self, statement: &Statement) -> Evaluated<()> {
         match &statement.kind {
             StatementKind::Assign { target, value } => {
-                let slots = self.evaluate_strictly(value)?;
+                let slots = match self.model.has_cmurphi_semantics {
+                    true => self.evaluate_slots(value)?,
+                    false => self.evaluate_strictly(value)?,
+                };
                 let address = self.locate_designator(target)?;
                 self.check_slots(&slots, target.type_id, "assigned value", target)?;
                 self.write_slots(address, &slots);
@@ -99,6 +102,10 @@ impl Evaluation<'_> {
                 let address = self.locate_designator(target)?;
                 self.write_slots(address, &vec![None; self.count_slots(target.type_id)]);
             }
+            StatementKind::Add { value, entries } => {
+                self.add_element(value, entries, statement.span)?
+            }
+            StatementKind::Remove(element) => self.remove_element(element)?,
             StatementKind::Call(call) => drop(self.call_function(call, statement.span)?),
             StatementKind::Assert { condition, message } => {
                 if !self.evaluate_condition(condition)? {
@@ -123,16 +130,16 @@ impl Evaluation<'_> {
         Ok(())
     }
 
-    /// Like `evaluate_slots`, but an undefined scalar fails.
-    fn evaluate_strictly(&mut self, expression: &Expression) -> Evaluated<Vec<Slot>> {
+    /// Like `evaluate_slots`, but an undefined scalar fails unless its type is nullable.
+    pub fn evaluate_strictly(&mut self, expression: &Expression) -> Evaluated<Vec<Slot>> {
         if self.model.types.is_scalar(expression.type_id) {
-            return Ok(vec![Some(self.evaluate_scalar(expression)?)]);
+            return Ok(vec![self.evaluate_nullable(expression)?]);
         }
         self.evaluate_slots(expression)
     }
 
     /// Checks a defined scalar against the bounds of `type_id`. Aggregates need no check.
-    fn check_slots(
+    pub fn check_slots(
         &self,
         slots: &[Slot],
         type_id: TypeId,
@@ -149,6 +156,25 @@ impl Evaluation<'_> {
 
     /// Calls `visit` with the variable of `quantifier` bound to each value, until it breaks.
     pub fn iterate_quantifier<B>(
+        &mut self,
+        quantifier: &Quantifier,
+        mut visit: impl FnMut(&mut Self) -> Evaluated<ControlFlow<B>>,
+    ) -> Evaluated<ControlFlow<B>> {
+        if let Domain::Multiset(source) = &quantifier.domain {
+            return self.run_in_scope(|evaluation| {
+                evaluation.bind_aliases(std::slice::from_ref(source))?;
+                evaluation.iterate_values(quantifier, |evaluation| {
+                    match evaluation.is_occupied(quantifier.variable) {
+                        true => visit(evaluation),
+                        false => Ok(Continue(())),
+                    }
+                })
+            });
+        }
+        self.iterate_values(quantifier, visit)
+    }
+
+    fn iterate_values<B>(
         &mut self,
         quantifier: &Quantifier,
         mut visit: impl FnMut(&mut Self) -> Evaluated<ControlFlow<B>>,
@@ -263,6 +289,7 @@ fn append_lowest_values(types: &Types, type_id: TypeId, slots: &mut Vec<Slot>) {
             let element_count = types[type_id].scalar_count / types[*element].scalar_count;
             (0..element_count).for_each(|_| append_lowest_values(types, *element, slots));
         }
+        TypeKind::Multiset { .. } => slots.resize(slots.len() + types[type_id].scalar_count, None),
         _ => slots.push(types.get_bounds(type_id).map(|(low, _)| low)),
     });
 }

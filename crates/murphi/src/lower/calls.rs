@@ -1,8 +1,8 @@
 //! Calls: inlined within the budget, and otherwise, or if recursive, made at run time.
 
-use fleetcheck_model::ir::{Expr, Label, Location, Operator};
+use fleetcheck_model::ir::{Expr, Label, Location};
 
-use super::constructors::{attach_prelude, compare_constant};
+use super::constructors::{attach_prelude, convert_code};
 
 use super::Lowerer;
 use super::storage::{Capture, LoweredBinding, undefine_slots};
@@ -110,11 +110,7 @@ impl Lowerer<'_> {
         }
         let domain = self.model.types.get_domain(parameter.type_id);
         let failure = self.intern_violation(argument.span);
-        let binding = if argument.is_designator() {
-            self.lower_designator(argument)
-        } else {
-            LoweredBinding::Value(self.lower_scalar(argument))
-        };
+        let binding = self.lower_optional(argument);
         if let LoweredBinding::Value(value) = binding {
             return LoweredBinding::Value(self.capture_value(
                 value.check_range(domain.get_values(), failure),
@@ -128,11 +124,7 @@ impl Lowerer<'_> {
         if argument_domain == domain {
             return LoweredBinding::Code(code);
         }
-        let converted = Expr::branch(
-            compare_constant(Operator::Equal, &code, 0),
-            Expr::constant(0),
-            domain.encode_value(argument_domain.decode_value(code, failure), failure),
-        );
+        let converted = convert_code(code, argument_domain, domain, failure);
         LoweredBinding::Code(self.capture_value(converted, capture, prelude))
     }
 
@@ -195,7 +187,7 @@ impl Lowerer<'_> {
             Some((ResultTarget::Scalar(type_id), value)) => {
                 let failure = self.intern_violation(value.span);
                 self.lower_scalar(value)
-                    .check_range(self.model.types.get_domain(type_id).get_values(), failure)
+                    .check_range(self.get_value_range(type_id), failure)
             }
         };
         Expr::exit(label, value)

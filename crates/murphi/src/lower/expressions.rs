@@ -33,7 +33,7 @@ impl From<BinaryOperator> for Operator {
 }
 
 impl Lowerer<'_> {
-    /// Lowers an expression of a scalar type to its value. An undefined one fails.
+    /// Lowers an expression of a scalar type to its value. An undefined one fails, unless its type is nullable.
     pub(super) fn lower_scalar(&mut self, expression: &Expression) -> Expr {
         let span = expression.span;
         match &expression.kind {
@@ -42,6 +42,9 @@ impl Lowerer<'_> {
             | ExpressionKind::Field { .. }
             | ExpressionKind::Index { .. } => match self.lower_designator(expression) {
                 LoweredBinding::Value(value) => value,
+                binding if self.model.is_nullable(expression.type_id) => {
+                    self.load_code(binding, expression.type_id).add_constant(-1)
+                }
                 binding => {
                     let code = self.load_code(binding, expression.type_id);
                     let failure = self.intern_violation(span);
@@ -105,6 +108,19 @@ impl Lowerer<'_> {
                 self.lower_quantifier(kind, quantifier, size, |lowerer| lowerer.lower_scalar(body))
             }
             ExpressionKind::Call(call) => self.lower_call(call, None, span),
+            ExpressionKind::Undefined => unreachable!("`UNDEFINED` is only an argument"),
+            ExpressionKind::Convert(operand) => {
+                let (value, target) = (self.lower_scalar(operand), expression.type_id);
+                self.convert_value(value, operand, target, self.model.is_nullable(target))
+            }
+            ExpressionKind::IsMember(operand, member) => self.lower_is_member(operand, *member),
+            ExpressionKind::Count(quantifier, predicate) => {
+                let summary = self.summaries.summarize_expression(predicate);
+                self.lower_selection(LoopKind::Count, quantifier, summary, |lowerer| {
+                    lowerer.lower_scalar(predicate)
+                })
+            }
+            &ExpressionKind::SameEntry(left, right) => self.compare_entries(left, right),
         }
     }
 

@@ -48,10 +48,11 @@ impl Lowerer<'_> {
         let result = result
             .zip(function.return_type)
             .map(|(location, type_id)| take_address(location, type_id, true));
-        let (low, high) = function
-            .return_type
-            .and_then(|type_id| types.get_bounds(type_id))
-            .unwrap_or((0, 0));
+        let range = (function.return_type)
+            .filter(|&type_id| types.is_scalar(type_id))
+            .map_or(Interval::from_value(0), |type_id| {
+                self.get_value_range(type_id)
+            });
         let probe =
             (self.routine.probe.clone()).filter(|probe| function.covers.contains(&probe.cover));
         let (cover, flag) = probe
@@ -61,7 +62,7 @@ impl Lowerer<'_> {
         Expr::call(
             index,
             arguments.chain(result).chain(flag).collect(),
-            Interval::new(low, high),
+            range,
             limit,
         )
     }

@@ -1,6 +1,7 @@
 //! `for`, `forall` and `exists`: unrolled within the budget, and otherwise run-time loops.
 
-use fleetcheck_model::ir::{Expr, Operator};
+use fleetcheck_model::ir::{Expr, Interval, Operator};
+use itertools::Itertools;
 
 use super::Lowerer;
 use super::constructors::{attach_prelude, compare_constant};
@@ -17,6 +18,8 @@ pub enum LoopKind {
     For,
     Forall,
     Exists,
+    /// The sum of the iterations, each of which is 0 or 1.
+    Count,
 }
 
 /// Expressions without effects whose values do not change while the loop runs.
@@ -85,7 +88,19 @@ impl Lowerer<'_> {
                     LoopKind::For => Expr::sequence(iterations),
                     LoopKind::Forall => Expr::all(iterations),
                     LoopKind::Exists => Expr::any(iterations),
+                    LoopKind::Count => iterations
+                        .tree_reduce(|left, right| Expr::binary(Operator::Add, left, right))
+                        .unwrap_or_else(Expr::skip),
                 }
+            }
+            Some((_, _, count)) if kind == LoopKind::Count => {
+                let local = self.allocate_locals(1);
+                let sum = Expr::load(local.clone(), Interval::new(0, count as i64));
+                let iterations = self.create_loop(kind, quantifier, &bounds, |lowerer| {
+                    let increment = Expr::store(local.clone(), sum.clone().add_constant(1));
+                    Expr::branch(lower_iteration(lowerer), increment, Expr::skip())
+                });
+                Expr::sequence([Expr::store(local, Expr::constant(0)), iterations, sum])
             }
             _ => self.create_loop(kind, quantifier, &bounds, lower_iteration),
         };
@@ -142,7 +157,7 @@ impl Lowerer<'_> {
         let exit_with = |result| Expr::exit(label, Expr::boolean(result));
         let body = lower_iteration(self);
         let body = match kind {
-            LoopKind::For => body,
+            LoopKind::For | LoopKind::Count => body,
             LoopKind::Forall => Expr::branch(body, Expr::skip(), exit_with(false)),
             LoopKind::Exists => Expr::branch(body, exit_with(true), Expr::skip()),
         };

@@ -9,14 +9,18 @@ mod expressions;
 mod failures;
 mod functions;
 mod loops;
+mod multisets;
+mod normalization;
 mod properties;
 mod statements;
 mod storage;
 mod summary;
+mod unions;
 
 use fleetcheck_model::ir::{Base, Command, Expr, Label, Location, Program};
 use indexmap::IndexSet;
 
+use self::constructors::attach_prelude;
 use self::failures::Cause;
 use self::storage::{Capture, LoweredBinding};
 use self::summary::Summaries;
@@ -85,7 +89,7 @@ pub fn lower_program(model: &TypedModel, options: &LowerOptions) -> Result<Progr
     }
     let rules = lowerer.lower_rules(&model.rules, ROUTINE_BUDGET)?;
     let (predicates, cycle_queries) = lowerer.lower_leadsto()?;
-    Ok(Program {
+    let mut program = Program {
         layout: model.create_layout(),
         start_states: lowerer.lower_rules(&model.start_states, START_STATE_BUDGET)?,
         fairness: properties::list_fairness(model, &rules),
@@ -108,8 +112,11 @@ pub fn lower_program(model: &TypedModel, options: &LowerOptions) -> Result<Progr
                 lowerer.intern_failure(Cause::Witness, *span),
             )
         }),
-        failures: lowerer.list_failures(),
-    })
+        failures: Vec::new(),
+    };
+    lowerer.append_normalizations(&mut program);
+    program.failures = lowerer.list_failures();
+    Ok(program)
 }
 
 impl<'m> Lowerer<'m> {
@@ -216,10 +223,20 @@ impl<'m> Lowerer<'m> {
             Capture::Substitute
         };
         let mut prelude = Vec::new();
-        self.bind_aliases(&header.aliases, capture, &mut prelude);
+        // Per `choose`, the bindings up to its multiset and the test of its entry.
+        let mut choices = Vec::new();
+        for alias in &header.aliases {
+            self.bind_aliases(std::slice::from_ref(alias), capture, &mut prelude);
+            if let Some(index) = self.model.find_choice(header, alias.variable) {
+                choices.push((std::mem::take(&mut prelude), self.test_occupancy(index)));
+            }
+        }
         let value = condition.map_or(Expr::boolean(true), |condition| {
             self.lower_scalar(condition)
         });
-        (constructors::attach_prelude(prelude, value), capture)
+        let value = attach_prelude(prelude, value);
+        let attach_choice =
+            |value, (prelude, test)| attach_prelude(prelude, Expr::all([test, value]));
+        (choices.into_iter().rfold(value, attach_choice), capture)
     }
 }

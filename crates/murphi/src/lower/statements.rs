@@ -1,12 +1,13 @@
 //! Statements.
 
-use fleetcheck_model::ir::{Expr, Operator};
+use fleetcheck_model::ir::{Expr, Location, Operator};
 
 use super::Lowerer;
+use super::constructors::convert_code;
 use super::failures::Cause;
 use super::loops::LoopKind;
-use super::storage::{Capture, copy_slots, undefine_slots};
-use crate::typed::{Expression, Span, Statement, StatementKind};
+use super::storage::{Capture, LoweredBinding, copy_slots, undefine_slots};
+use crate::typed::{Domain, Expression, Span, Statement, StatementKind, TypeId};
 
 /// Branches of an `if` or `switch` that are nested. More become a flat list with exits, which
 /// bounds the depth of the IR.
@@ -42,6 +43,16 @@ impl Lowerer<'_> {
                 cases,
                 otherwise,
             } => self.lower_switch(value, cases, otherwise),
+            StatementKind::Add { value, entries } => self.lower_add(value, entries, span),
+            StatementKind::Remove(element) => self.lower_remove(element),
+            StatementKind::For { quantifier, body }
+                if matches!(quantifier.domain, Domain::Multiset(_)) =>
+            {
+                let summary = self.summaries.summarize_block(body);
+                self.lower_selection(LoopKind::For, quantifier, summary, |lowerer| {
+                    lowerer.lower_block(body)
+                })
+            }
             StatementKind::For { quantifier, body } => {
                 let size = self.summaries.summarize_block(body).size;
                 self.lower_quantifier(LoopKind::For, quantifier, size, |lowerer| {
@@ -88,37 +99,65 @@ impl Lowerer<'_> {
     fn lower_assignment(&mut self, target: &Expression, value: &Expression) -> Expr {
         let mut statements = Vec::new();
         let location = self.lower_location(target);
-        let assignment = if self.model.types.is_scalar(target.type_id) {
-            let value = match location.indexes.len() {
-                0 => self.lower_scalar(value),
-                _ => self.store_scalar(value, &mut statements),
+        let source = if self.model.types.is_scalar(target.type_id) {
+            let source = match self.model.has_cmurphi_semantics {
+                true => self.lower_optional(value),
+                false => LoweredBinding::Value(self.lower_scalar(value)),
             };
-            let failure = self.intern_violation(target.span);
-            Expr::store(
-                location,
-                self.model
-                    .types
-                    .get_domain(target.type_id)
-                    .encode_value(value, failure),
-            )
+            let is_direct = location.indexes.is_empty();
+            match source {
+                LoweredBinding::Value(value) if !is_direct => LoweredBinding::Value(
+                    self.capture_value(value, Capture::Store, &mut statements),
+                ),
+                LoweredBinding::Code(code) if !is_direct || value.type_id != target.type_id => {
+                    LoweredBinding::Code(self.capture_value(code, Capture::Store, &mut statements))
+                }
+                source => source,
+            }
         } else {
             let may_change = self.summaries.summarize_expression(target).has_writes;
             let source = self.capture_aggregate(value, may_change, Capture::Store, &mut statements);
-            copy_slots(location, source, self.count_slots(target.type_id))
+            LoweredBinding::Location(source)
         };
-        statements.push(assignment);
+        statements.push(self.write_source(location, target.type_id, source, value, target.span));
         Expr::sequence(statements)
+    }
+
+    /// Writes `source`, the result of `value`, to `location` of `type_id`. A scalar out of range fails at `span`.
+    pub(super) fn write_source(
+        &mut self,
+        location: Location,
+        type_id: TypeId,
+        source: LoweredBinding,
+        value: &Expression,
+        span: Span,
+    ) -> Expr {
+        let types = &self.model.types;
+        let code = match source {
+            LoweredBinding::Location(source) => {
+                return copy_slots(location, source, self.count_slots(type_id));
+            }
+            LoweredBinding::Value(value) => {
+                (types.get_domain(type_id)).encode_value(value, self.intern_violation(span))
+            }
+            LoweredBinding::Code(code) => {
+                let [source, target] = [value.type_id, type_id].map(|it| types.get_domain(it));
+                convert_code(code, source, target, self.intern_violation(span))
+            }
+        };
+        Expr::store(location, code)
     }
 
     fn lower_clear(&mut self, target: &Expression) -> Expr {
         let mut statements = Vec::new();
         let location = self.lower_location(target);
         let location = self.capture_location(location, Capture::Store, &mut statements);
-        let stores = (0..self.count_slots(target.type_id)).map(|offset| {
-            Expr::store(
-                location.clone().add_offset(offset),
-                Expr::constant(LOWEST_CODE),
-            )
+        let mut codes = vec![LOWEST_CODE; self.count_slots(target.type_id)];
+        for (offset, entries) in self.model.types.list_multisets(target.type_id) {
+            codes[offset..][..entries.count_scalars()].fill(0);
+        }
+        let stores = codes.into_iter().enumerate().map(|(offset, code)| {
+            Expr::store(location.clone().add_offset(offset), Expr::constant(code))
         });
         Expr::sequence(statements.into_iter().chain(stores).chain([Expr::skip()]))
     }

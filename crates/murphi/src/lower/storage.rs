@@ -125,8 +125,9 @@ impl Lowerer<'_> {
                     binding => binding,
                 }
             } else if self.model.types.is_scalar(value.type_id) {
-                let value = self.lower_scalar(value);
-                LoweredBinding::Value(self.capture_value(value, capture, prelude))
+                let scalar = self.lower_scalar(value);
+                let scalar = self.capture_value(scalar, capture, prelude);
+                self.bind_scalar(scalar, value.type_id)
             } else {
                 LoweredBinding::Location(self.lower_aggregate(value, prelude))
             };
@@ -137,6 +138,10 @@ impl Lowerer<'_> {
         let types = &self.model.types;
         match &designator.kind {
             ExpressionKind::Variable(variable) => self.bindings[*variable].clone(),
+            _ if let Some((multiset, index)) = self.model.match_element(designator) => {
+                let entry = self.lower_entry_location(multiset, index, designator.span);
+                LoweredBinding::Location(entry.add_offset(1))
+            }
             ExpressionKind::Field { record, field }
                 if let TypeKind::Record { fields } = &types[record.type_id].kind =>
             {
@@ -149,8 +154,22 @@ impl Lowerer<'_> {
                 array,
                 index: value,
             } if let TypeKind::Array { index, element } = types[array.type_id].kind => {
-                let (array, value) = (self.lower_location(array), self.lower_scalar(value));
-                let failure = self.intern_violation(designator.span);
+                let array = self.lower_location(array);
+                // Only an undefined index of such a type is out of range.
+                let is_nullable = self.model.is_nullable(value.type_id);
+                let span = if is_nullable {
+                    value.span
+                } else {
+                    designator.span
+                };
+                let value = match &value.kind {
+                    ExpressionKind::Convert(operand) => {
+                        let scalar = self.lower_scalar(operand);
+                        self.convert_value(scalar, operand, index, false)
+                    }
+                    _ => self.lower_scalar(value),
+                };
+                let failure = self.intern_violation(span);
                 let offset = types.get_domain(index).compute_offset(value, failure);
                 LoweredBinding::Location(array.add_index(offset, self.count_slots(element)))
             }
@@ -216,6 +235,9 @@ impl Lowerer<'_> {
         match &expression.kind {
             ExpressionKind::Call(call) => {
                 self.lower_call(call, Some(temporary.clone()), expression.span)
+            }
+            ExpressionKind::Undefined => {
+                undefine_slots(temporary.clone(), self.count_slots(expression.type_id))
             }
             ExpressionKind::Conditional(operands) => {
                 let [condition, if_true, if_false] = &**operands;

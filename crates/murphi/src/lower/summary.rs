@@ -163,8 +163,11 @@ impl<'m> Summaries<'m> {
     fn summarize_statement(&self, statement: &StatementKind) -> Summary {
         let operation = match statement {
             StatementKind::Call(call) => return self.summarize_call(call),
-            StatementKind::Assign { target, .. } | StatementKind::Undefine(target) => {
-                self.summarize_write(target, 0)
+            StatementKind::Assign { target, .. }
+            | StatementKind::Undefine(target)
+            | StatementKind::Remove(target) => self.summarize_write(target, 0),
+            StatementKind::Add { entries, .. } => {
+                self.summarize_write(entries.domain.list_bounds()[0], 0)
             }
             StatementKind::Clear(target) => {
                 self.summarize_write(target, self.model.types[target.type_id].scalar_count)

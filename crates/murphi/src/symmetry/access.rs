@@ -25,6 +25,24 @@ pub(super) struct Location {
     pub frame: Serial,
     /// Array subscripts, and record field numbers as constants.
     pub path: Vec<Value>,
+    /// The index in [`Walker::choices`](super::walker::Walker::choices) whose element contains it.
+    pub choice: Option<usize>,
+}
+
+impl Location {
+    pub fn extend_path(&self, steps: &[Value]) -> Self {
+        Self {
+            path: [&self.path, steps].concat(),
+            ..self.clone()
+        }
+    }
+
+    /// Whether one of the two may contain the other.
+    pub fn may_overlap(&self, other: &Self) -> bool {
+        let is_distinct = |steps| matches!(steps, (&Value::Constant(left), &Value::Constant(right)) if left != right);
+        (self.variable, self.frame) == (other.variable, other.frame)
+            && !self.path.iter().zip(&other.path).any(is_distinct)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -37,12 +37,23 @@ impl Walker<'_> {
         ensure_stack(|| match &expression.kind {
             &ExpressionKind::Constant(value) => {
                 let reason = "a constant singles out one of its values";
-                self.reject_scalarset(expression.type_id, expression.span.line, reason);
+                let (member, _) = self.model.types.resolve_member(expression.type_id, value);
+                self.reject_scalarset(member, expression.span.line, reason);
                 WalkerBinding::Value(Value::Constant(value))
             }
             &ExpressionKind::Variable(variable) => self.get_binding(variable),
             ExpressionKind::Field { record, field } => {
                 extend_path(self.visit_location(record), Value::Constant(*field as i64))
+            }
+            // A conversion is injective, so it keeps distinct values of a variable distinct.
+            ExpressionKind::Convert(operand) => {
+                WalkerBinding::Value(match self.visit_expression(operand) {
+                    value @ Value::Quantified(_) => value,
+                    _ => Value::Unknown,
+                })
+            }
+            _ if let Some((multiset, index)) = self.model.match_element(expression) => {
+                self.visit_element(multiset, index)
             }
             ExpressionKind::Index { array, index } => {
                 let location = self.visit_location(array);
@@ -63,6 +74,12 @@ impl Walker<'_> {
                     has_side_effect(iteration, accesses)
                         .then(|| "a quantifier over it has a side effect".to_owned())
                 });
+            }
+            ExpressionKind::Count(quantifier, predicate) => self.visit_count(quantifier, predicate),
+            &ExpressionKind::SameEntry(left, right) => {
+                [left, right]
+                    .into_iter()
+                    .for_each(|index| self.visit_index(index));
             }
             ExpressionKind::Call(call) => self.visit_call(call, expression.span),
             kind => self.visit_expressions(kind.list_operands()),

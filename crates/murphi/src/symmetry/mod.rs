@@ -6,6 +6,7 @@
 mod access;
 mod expressions;
 mod layout;
+mod multisets;
 mod statements;
 mod strict;
 mod walker;

@@ -2,6 +2,7 @@
 
 use super::access::{Operation, find_conflict};
 use super::expressions::has_side_effect;
+use super::multisets::is_capacity_assertion;
 use super::walker::Walker;
 use crate::TypedModel;
 use crate::ensure_stack;
@@ -11,8 +12,11 @@ use crate::typed::{
 
 impl Walker<'_> {
     pub(super) fn visit_statements(&mut self, statements: &[Statement]) {
-        for statement in statements {
-            ensure_stack(|| self.visit_statement(statement));
+        for (index, statement) in statements.iter().enumerate() {
+            self.line = statement.span.line;
+            if !is_capacity_assertion(self.model, &statements[index..]) {
+                ensure_stack(|| self.visit_statement(statement));
+            }
         }
     }
 
@@ -21,9 +25,20 @@ impl Walker<'_> {
         match &statement.kind {
             StatementKind::Assign { target, value } => self.visit_assignment(target, value),
             StatementKind::Clear(target) => {
-                for scalar in self.model.types.list_scalars("", target.type_id) {
+                let mut scalars = self.model.types.list_scalars("", target.type_id);
+                for (offset, entries) in self
+                    .model
+                    .types
+                    .list_multisets(target.type_id)
+                    .into_iter()
+                    .rev()
+                {
+                    scalars.drain(offset..offset + entries.count_scalars());
+                }
+                for scalar in scalars {
                     let reason = "`clear` singles out its first value";
-                    self.reject_scalarset(scalar.type_id, statement.span.line, reason);
+                    let (member, _) = self.model.types.resolve_member(scalar.type_id, 0);
+                    self.reject_scalarset(member, statement.span.line, reason);
                 }
                 let location = self.visit_location(target);
                 self.record_access(location, Operation::Clear);
@@ -31,6 +46,17 @@ impl Walker<'_> {
             StatementKind::Undefine(target) => {
                 let location = self.visit_location(target);
                 self.record_access(location, Operation::Undefine);
+            }
+            StatementKind::Add { value, entries } => self.visit_addition(value, entries),
+            StatementKind::Remove(element) => self.visit_removal(element),
+            StatementKind::For { quantifier, body } if self.visit_filter(quantifier, body) => {
+                return;
+            }
+            StatementKind::While { condition, body } => {
+                return self.visit_repeatedly(|walker| {
+                    walker.visit_expression(condition);
+                    walker.visit_statements(body);
+                });
             }
             StatementKind::For { quantifier, body } => return self.visit_loop(quantifier, body),
             StatementKind::Alias { aliases, .. } => self.bind_aliases(aliases),
@@ -47,9 +73,7 @@ impl Walker<'_> {
             }
             _ => self.visit_expressions(expressions),
         }
-        for block in blocks {
-            self.visit_statements(block);
-        }
+        self.visit_alternatives(blocks);
     }
 
     fn visit_assignment(&mut self, target: &Expression, value: &Expression) {

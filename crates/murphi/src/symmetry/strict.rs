@@ -8,7 +8,7 @@ use super::SymmetryAnalysis;
 use crate::TypedModel;
 use crate::ensure_stack;
 use crate::typed::{
-    Expression, ExpressionKind, Header, Quantifier, Statement, StatementKind, TypeId, Variable,
+    Expression, ExpressionKind, Header, Quantifier, Statement, StatementKind, TypeId,
 };
 
 /// Returns a copy of `model` in which quantifiers, and loops that return early, first run every
@@ -18,7 +18,7 @@ use crate::typed::{
 pub fn make_iteration_strict(model: &TypedModel, analysis: &SymmetryAnalysis) -> TypedModel {
     let mut strict = model.clone();
     let rewriter = Rewriter {
-        variables: &model.variables,
+        model,
         scalarsets: &analysis.symmetric,
     };
     for &function in &analysis.analyzed_functions {
@@ -53,14 +53,17 @@ pub fn make_iteration_strict(model: &TypedModel, analysis: &SymmetryAnalysis) ->
 }
 
 struct Rewriter<'model> {
-    variables: &'model [Variable],
+    model: &'model TypedModel,
     scalarsets: &'model [TypeId],
 }
 
 impl Rewriter<'_> {
     fn is_permuted(&self, quantifier: &Quantifier) -> bool {
-        let type_id = self.variables[quantifier.variable].type_id;
-        self.scalarsets.contains(&type_id)
+        let type_id = self.model.variables[quantifier.variable].type_id;
+        let members = self.model.types.list_members(type_id);
+        members
+            .iter()
+            .any(|(member, _)| self.scalarsets.contains(member))
     }
 
     fn rewrite_header(&self, header: &mut Header) {

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::access::{Access, Location, Operation, Serial, Value};
+use super::multisets::Choice;
 use crate::TypedModel;
 use crate::typed::{
-    Alias, Call, FunctionId, Header, Property, Quantifier, Span, TypeId, VariableId, VariableKind,
+    Alias, Call, Domain, FunctionId, Header, Property, Quantifier, Span, TypeId, VariableId,
+    VariableKind,
 };
 
 /// Bound on inlined calls, whose number can be exponential in the size of the model.
@@ -18,10 +20,10 @@ pub(super) enum WalkerBinding {
     Value(Value),
 }
 
-/// A loop or quantifier over a scalarset that encloses the current point of the walk.
+/// A loop or quantifier over a scalarset, a union or a multiset that encloses the current point of the walk.
 #[derive(Clone, Copy)]
 pub(super) struct Iteration {
-    pub scalarset: TypeId,
+    pub domain: TypeId,
     pub serial: Serial,
     pub line: u32,
     /// Length of [`Walker::accesses`] on entry.
@@ -36,6 +38,10 @@ pub(super) struct Walker<'model> {
     /// The accesses of the enclosing iterations, in program order.
     pub accesses: Vec<Access>,
     pub iterations: Vec<Iteration>,
+    /// Those of the current rule.
+    pub choices: Vec<Choice>,
+    /// The current line, for reasons that no iteration gives.
+    pub line: u32,
     pub next_serial: Serial,
     /// The active calls and their frames, outermost first.
     calls: Vec<(FunctionId, Serial)>,
@@ -54,6 +60,8 @@ pub(super) fn walk_model(model: &TypedModel, check_liveness: bool) -> Walker<'_>
         bindings: HashMap::new(),
         accesses: Vec::new(),
         iterations: Vec::new(),
+        choices: Vec::new(),
+        line: 0,
         next_serial: 1,
         calls: Vec::new(),
         call_count: 0,
@@ -63,7 +71,7 @@ pub(super) fn walk_model(model: &TypedModel, check_liveness: bool) -> Walker<'_>
     };
     if let Some(span) = model.scalarset_conversion {
         walker.reject_all(
-            span,
+            span.line,
             "a value of one scalarset is used as a value of another",
         );
     }
@@ -113,11 +121,21 @@ pub(super) fn walk_model(model: &TypedModel, check_liveness: bool) -> Walker<'_>
 }
 
 impl Walker<'_> {
-    /// Records `reason` if `type_id` is a scalarset.
+    /// Records `reason` for the scalarsets that are members of `type_id`. The order within a multiset
+    /// can depend on that of any loop, so a multiset stands for all scalarsets.
     pub fn reject_scalarset(&mut self, type_id: TypeId, line: u32, reason: &str) {
-        if self.model.types.is_scalarset(type_id) {
-            let format_reason = || format!("{reason} (line {line})");
-            self.reasons.entry(type_id).or_insert_with(format_reason);
+        let types = &self.model.types;
+        if types.is_multiset(type_id) {
+            return self.reject_all(
+                line,
+                &format!("the order of a multiset may matter: {reason}"),
+            );
+        }
+        for (member, _) in types.list_members(type_id) {
+            if types.is_scalarset(member) {
+                let format_reason = || format!("{reason} (line {line})");
+                self.reasons.entry(member).or_insert_with(format_reason);
+            }
         }
     }
 
@@ -125,12 +143,15 @@ impl Walker<'_> {
     pub fn reject_iterations(&mut self, first_serial: Serial, reason: &str) {
         for iteration in self.iterations.clone() {
             if iteration.serial >= first_serial {
-                self.reject_scalarset(iteration.scalarset, iteration.line, reason);
+                self.reject_scalarset(iteration.domain, iteration.line, reason);
             }
         }
     }
 
     pub fn record_access(&mut self, location: Option<Location>, operation: Operation) {
+        if let Some(location) = &location {
+            self.track_choices(location, operation);
+        }
         if let Some(location) = location.filter(|_| !self.iterations.is_empty()) {
             self.accesses.push(Access {
                 location,
@@ -145,6 +166,7 @@ impl Walker<'_> {
                 variable,
                 frame,
                 path: Vec::new(),
+                choice: None,
             })
         };
         match self.model.variables[variable].kind {
@@ -161,33 +183,41 @@ impl Walker<'_> {
         }
     }
 
-    /// Visits the body of a loop or quantifier. If the domain is a scalarset, then calls
+    /// Visits the body of a loop or quantifier. If a permutation can reorder the domain, then calls
     /// `check_iteration` with the accesses of the body.
     pub fn visit_iteration(
         &mut self,
         quantifier: &Quantifier,
-        visit_body: impl FnOnce(&mut Self),
+        visit_body: impl Fn(&mut Self),
         check_iteration: impl FnOnce(&Iteration, &[Access]) -> Option<String>,
     ) {
-        let type_id = self.model.variables[quantifier.variable].type_id;
-        self.visit_expressions(quantifier.domain.list_bounds());
+        let types = &self.model.types;
+        // The caller has bound the multiset.
+        let type_id = match &quantifier.domain {
+            Domain::Multiset(source) => source.value.type_id,
+            domain => {
+                self.visit_expressions(domain.list_bounds());
+                self.model.variables[quantifier.variable].type_id
+            }
+        };
         let serial = self.bind_quantified(quantifier.variable);
-        if !self.model.types.is_scalarset(type_id) {
-            return visit_body(self);
+        let is_multiset = types.is_multiset(type_id);
+        if !is_multiset && !types.has_scalarset_member(type_id) {
+            return self.visit_repeatedly(visit_body);
         }
         // A failure that only strict iteration meets would discard the hit, and no violation shows it.
-        if self.is_in_covering_terminal {
+        if self.is_in_covering_terminal && !is_multiset {
             let reason = "a terminal that reaches a cover statement iterates over it";
             self.reject_scalarset(type_id, quantifier.span.line, reason);
         }
         self.iterations.push(Iteration {
-            scalarset: type_id,
+            domain: type_id,
             serial,
             line: quantifier.span.line,
             first_access: self.accesses.len(),
             has_cover: false,
         });
-        visit_body(self);
+        self.visit_repeatedly(visit_body);
         let iteration = self.iterations.pop().expect("the entry was pushed above");
         let accesses = &self.accesses[iteration.first_access..];
         if let Some(reason) = check_iteration(&iteration, accesses) {
@@ -219,7 +249,7 @@ impl Walker<'_> {
         }
         self.call_count += 1;
         if self.call_count > MAX_CALL_COUNT {
-            return self.reject_all(span, "the model makes too many calls to analyse");
+            return self.reject_all(span.line, "the model makes too many calls to analyse");
         }
         if function.is_recursive {
             // The one visit of the body also stands for the recursive calls, with any argument.
@@ -233,7 +263,10 @@ impl Walker<'_> {
         let frame = self.allocate_serial();
         self.calls.push((call.function, frame));
         let caller_bindings = std::mem::replace(&mut self.bindings, bindings);
-        self.visit_statements(&function.body);
+        match function.is_recursive {
+            true => self.visit_repeatedly(|walker| walker.visit_statements(&function.body)),
+            false => self.visit_statements(&function.body),
+        }
         self.bindings = caller_bindings;
         self.calls.pop();
     }
@@ -242,15 +275,19 @@ impl Walker<'_> {
         let model = self.model;
         let mut parameters = model.functions[call.function].parameters.iter();
         if parameters.any(|&id| model.variables[id].kind == VariableKind::ReferenceParameter) {
-            self.reject_all(span, "recursion with a var parameter is not analysed");
+            self.reject_all(span.line, "recursion with a var parameter is not analysed");
         }
         let frame = self.calls.last().map_or(0, |call| call.1);
         self.reject_iterations(frame, "an iteration over it makes a recursive call");
     }
 
-    fn reject_all(&mut self, span: Span, reason: &str) {
-        for index in 0..self.model.types.0.len() {
-            self.reject_scalarset(TypeId(index), span.line, reason);
+    pub fn reject_all(&mut self, line: u32, reason: &str) {
+        let types = &self.model.types;
+        for type_id in (0..types.0.len())
+            .map(TypeId)
+            .filter(|&it| types.is_scalarset(it))
+        {
+            self.reject_scalarset(type_id, line, reason);
         }
     }
 
@@ -270,7 +307,14 @@ impl Walker<'_> {
         for parameter in &header.parameters {
             self.bind_quantified(parameter.variable);
         }
-        self.bind_aliases(&header.aliases);
+        self.choices.clear();
+        self.line = header.span.line;
+        for alias in &header.aliases {
+            self.bind_aliases(std::slice::from_ref(alias));
+            if let Some(index) = self.model.find_choice(header, alias.variable) {
+                self.add_choice(index);
+            }
+        }
     }
 
     fn bind_quantified(&mut self, variable: VariableId) -> Serial {

@@ -38,6 +38,7 @@ pub enum ExpressionKind {
     Exists(Box<Quantifier>, Box<Expression>),
     Call(Call),
     IsUndefined(Box<Expression>),
+    MultisetCount(Box<Selection>, Box<Expression>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +51,14 @@ pub enum Operator {
 }
 
 impl Expression {
+    /// Returns the name if the expression consists of one.
+    pub fn get_name(&self) -> Option<&Name> {
+        match &self.node {
+            ExpressionKind::Designator(name, selectors) if selectors.is_empty() => Some(name),
+            _ => None,
+        }
+    }
+
     pub fn append_operand(self, operator: Operator, operand: Self) -> Self {
         let span = self.span.extend_to(operand.span);
         let (first, mut links) = match self.node {
@@ -80,6 +89,15 @@ pub struct Call {
 pub struct Quantifier {
     pub name: Name,
     pub domain: Spanned<Domain>,
+    /// It follows another in the header of one loop, which the parser splits into nested loops.
+    pub is_chained: bool,
+}
+
+/// `name: multiset`, which declares an index over the elements of a multiset.
+#[derive(Debug)]
+pub struct Selection {
+    pub name: Name,
+    pub multiset: Expression,
 }
 
 #[derive(Debug)]
@@ -104,6 +122,11 @@ pub enum TypeKind {
         index: Box<Type>,
         element: Box<Type>,
     },
+    Union(Vec<Type>),
+    Multiset {
+        capacity: Box<Expression>,
+        element: Box<Type>,
+    },
 }
 
 #[derive(Debug)]
@@ -121,6 +144,7 @@ pub enum StatementKind {
     While(Expression, Vec<Statement>),
     Alias(Vec<NameGroup<Expression>>, Vec<Statement>),
     Call(Call),
+    MultisetRemovePred(Box<Selection>, Expression),
     Return(Option<Expression>),
     Property(Property),
     Error(String),
@@ -192,4 +216,5 @@ pub enum ItemKind {
     Property(Property),
     Ruleset(Spanned<Vec<Quantifier>>, Vec<Item>),
     Alias(Spanned<Vec<NameGroup<Expression>>>, Vec<Item>),
+    Choose(Spanned<Vec<Selection>>, Vec<Item>),
 }

@@ -1,5 +1,5 @@
-//! The grammar of Rumur's dialect. Every cycle of rules passes through `nested`, which bounds the
-//! recursion, and no two alternatives parse the same nested input, which keeps parsing linear.
+//! The grammar of Rumur's dialect and of CMurphi's types. Every cycle of rules passes through `nested`,
+//! which bounds the recursion, and no two alternatives parse the same nested input, which keeps parsing linear.
 
 use fleetcheck_model::FairnessKind;
 
@@ -139,7 +139,11 @@ peg::parser! {
         rule operand() -> Expression = spanned(<operand_kind()>) / expected!("an expression")
 
         rule operand_kind() -> ExpressionKind
-            = &token(TokenKind::Identifier) kind:(call:call() { ExpressionKind::Call(call) } / designator()) { kind }
+            = &token(TokenKind::Identifier) kind:(
+                filter:filter("multisetcount") { ExpressionKind::MultisetCount(filter.0, Box::new(filter.1)) }
+                / call:call() { ExpressionKind::Call(call) }
+                / designator()
+            ) { kind }
             / token:token(TokenKind::Number) {?
                 parse_integer(token.text)
                     .map(ExpressionKind::Integer)
@@ -151,12 +155,8 @@ peg::parser! {
             / quiet!{"!"} inner:nested(<comparison()>) { ExpressionKind::Unary(UnaryOperator::Not, Box::new(inner)) }
             / operator:quiet!{"-" { UnaryOperator::Negate } / "~" { UnaryOperator::BitNot }}
                 inner:nested(<operand()>) { ExpressionKind::Unary(operator, Box::new(inner)) }
-            / quiet!{"forall"} quantifier:loop_header() body:expression() end(<"endforall">) {
-                ExpressionKind::Forall(Box::new(quantifier), Box::new(body))
-            }
-            / quiet!{"exists"} quantifier:loop_header() body:expression() end(<"endexists">) {
-                ExpressionKind::Exists(Box::new(quantifier), Box::new(body))
-            }
+            / quiet!{"forall"} kind:quantified(ExpressionKind::Forall, false) end(<"endforall">) { kind }
+            / quiet!{"exists"} kind:quantified(ExpressionKind::Exists, false) end(<"endexists">) { kind }
             / quiet!{"isundefined"} "(" inner:spanned(<designator()>) ")" {
                 ExpressionKind::IsUndefined(Box::new(inner))
             }
@@ -173,12 +173,28 @@ peg::parser! {
             = quiet!{"."} name:name() { Selector::Field(name) }
             / quiet!{"["} index:expression() "]" { Selector::Index(index) }
 
-        rule quantifier() -> Quantifier = name:name() domain:spanned(<domain()>) { Quantifier { name, domain } }
+        rule quantifier(is_chained: bool) -> Quantifier
+            = name:name() domain:spanned(<domain()>) { Quantifier { name, domain, is_chained } }
 
-        rule loop_header() -> Quantifier
-            = quantifier:quantifier()
-                reject(<";" name()>, "several variables in one loop header are not supported; nest the loops")?
-                "do" { quantifier }
+        rule quantified(create: fn(Box<Quantifier>, Box<Expression>) -> ExpressionKind, is_chained: bool) -> ExpressionKind
+            = quantifier:quantifier(is_chained) body:(
+                "do" body:expression() { body }
+                / quiet!{";"} inner:nested(<spanned(<quantified(create, true)>)>) { inner }
+            ) { create(Box::new(quantifier), Box::new(body)) }
+
+        rule for_loop(is_chained: bool) -> StatementKind
+            = quantifier:quantifier(is_chained) body:(
+                "do" body:statements() { body }
+                / quiet!{";"} inner:nested(<spanned(<for_loop(true)>)>) { vec![inner] }
+            ) { StatementKind::For(Box::new(quantifier), body) }
+
+        rule selection() -> Selection = name:name() ":" multiset:expression() { Selection { name, multiset } }
+
+        /// `operation(name: multiset, predicate)`. No call has a colon after its first name.
+        rule filter(operation: &str) -> (Box<Selection>, Expression)
+            = quiet!{word(operation) "(" &(name() ":")} selection:selection() "," predicate:expression() ")" {
+                (Box::new(selection), predicate)
+            }
 
         rule domain() -> Domain
             = ":" domain:type_expression() { Domain::Type(domain) }
@@ -198,9 +214,11 @@ peg::parser! {
             / "array" "[" index:type_expression() "]" "of" element:type_expression() {
                 TypeKind::Array { index: Box::new(index), element: Box::new(element) }
             }
-            / reject(<word("union") &"{">, "union types are not supported")?
-                reject(<word("multiset") &"[">, "multiset types are not supported")?
-                reject(<word("real") &real_arguments()>, "real types are not supported; use an integer range of scaled values")?
+            / quiet!{word("union") "{"} members:list(<type_expression()>) "}" { TypeKind::Union(members) }
+            / quiet!{word("multiset") "["} capacity:expression() "]" "of" element:type_expression() {
+                TypeKind::Multiset { capacity: Box::new(capacity), element: Box::new(element) }
+            }
+            / !quiet!{word("multiset") "["} reject(<word("real") &real_arguments()>, "real types are not supported; use an integer range of scaled values")?
                 low:expression() ".." high:expression() { TypeKind::Range(Box::new([low, high])) }
             / name:name() { TypeKind::Named(name) }
 
@@ -221,7 +239,8 @@ peg::parser! {
 
         rule statement_kind() -> StatementKind
             = &token(TokenKind::Identifier) kind:(
-                call:call() { StatementKind::Call(call) }
+                filter:filter("multisetremovepred") { StatementKind::MultisetRemovePred(filter.0, filter.1) }
+                / call:call() { StatementKind::Call(call) }
                 / target:spanned(<designator()>) ":=" value:expression() { StatementKind::Assign(target, value) }
             ) { kind }
             / quiet!{"if"} branches:(branch() ++ "elsif") otherwise:otherwise() end(<"endif">) {
@@ -230,9 +249,7 @@ peg::parser! {
             / quiet!{"switch"} value:expression() cases:case()* otherwise:otherwise() end(<"endswitch">) {
                 StatementKind::Switch(value, cases, otherwise)
             }
-            / quiet!{"for"} quantifier:loop_header() body:statements() end(<"endfor">) {
-                StatementKind::For(Box::new(quantifier), body)
-            }
+            / quiet!{"for"} kind:for_loop(false) end(<"endfor">) { kind }
             / quiet!{"while"} condition:expression() "do" body:statements() end(<"endwhile">) {
                 StatementKind::While(condition, body)
             }
@@ -302,10 +319,12 @@ peg::parser! {
                 ItemKind::Rule { fairness, name, guard, body }
             }
             / quiet!{"startstate"} name:string()? body:body() end(<"endstartstate">) { ItemKind::StartState { name, body } }
-            / quiet!{"ruleset"} quantifiers:spanned(<quantifier() ++ (";"+)>) ";"* "do"
+            / quiet!{"ruleset"} quantifiers:spanned(<quantifier(false) ++ (";"+)>) ";"* "do"
                 items:nested(<items(<rule_item()>)>) end(<"endruleset">) { ItemKind::Ruleset(quantifiers, items) }
             / aliases:spanned(<quiet!{"alias"} aliases:binding(<expression()>)* { aliases }>) "do"
                 items:nested(<items(<rule_item()>)>) end(<"endalias">) { ItemKind::Alias(aliases, items) }
+            / quiet!{word("choose")} selections:spanned(<selection() ++ (";"+)>) ";"* "do"
+                items:nested(<items(<rule_item()>)>) end(<word("endchoose") {}>) { ItemKind::Choose(selections, items) }
             / property:property(<property_kind() / terminal()>) {
                 ItemKind::Property(property)
             }

@@ -17,8 +17,7 @@ const OPERATOR_WORDS: [(&str, &str); 7] = [
 
 const SET_ADVICE: &str =
     "Murphi has no set type; write `array [T] of boolean`, with one flag for each element of `T`";
-const MULTISET_ADVICE: &str = "multiset types are not supported; write `array [T] of 0 .. N`, \
-    with one count for each element of `T`";
+const MULTISET_ADVICE: &str = "a multiset needs a capacity; write `multiset [N] of T`";
 const SEQUENCE_ADVICE: &str = "Murphi has no sequence type; write a record with a length and \
     `array [0 .. N - 1] of T`";
 
@@ -63,7 +62,7 @@ fn find_operator_word<'a>(tokens: &[Token<'a>], index: usize) -> Option<Mistake<
     })
 }
 
-/// Finds `set of` and `multiset [N] of`, and the like. The repair leaves the type of the elements.
+/// Finds `set of` and `list [N] of`, and the like. The repair leaves the type of the elements.
 fn find_collection_type<'a>(tokens: &[Token<'a>], index: usize) -> Option<Mistake<'a>> {
     let token = Some(tokens[index]).filter(|token| token.kind == TokenKind::Identifier)?;
     let advice = match &*token.text.to_ascii_lowercase() {
@@ -73,6 +72,9 @@ fn find_collection_type<'a>(tokens: &[Token<'a>], index: usize) -> Option<Mistak
         _ => return None,
     };
     let mut end = index + 1;
+    if token.text.eq_ignore_ascii_case("multiset") && is_symbol(tokens.get(end), &["["]) {
+        return None;
+    }
     if is_symbol(tokens.get(end), &["["]) {
         end += 1 + (tokens[end..].iter()).position(|token| is_symbol(Some(token), &["]"]))?;
     }

@@ -9,6 +9,7 @@ macro_rules! define_accessors {
             pub fn $list_bounds(&$($mutable)? self) -> Vec<&$($mutable)? Expression> {
                 match self {
                     Self::Type => Vec::new(),
+                    Self::Multiset(alias) => vec![&$($mutable)? alias.value],
                     Self::Interval { from, to, step } => [from, to].into_iter().chain(step).collect(),
                 }
             }
@@ -18,9 +19,11 @@ macro_rules! define_accessors {
             /// Lists the subexpressions, quantifier bounds and arguments included.
             pub fn $list_operands(&$($mutable)? self) -> Vec<&$($mutable)? Expression> {
                 match self {
-                    Self::Constant(_) | Self::Variable(_) => Vec::new(),
+                    Self::Constant(_) | Self::Variable(_) | Self::Undefined | Self::SameEntry(..) => Vec::new(),
                     Self::Field { record: operand, .. }
                     | Self::Unary(_, operand)
+                    | Self::Convert(operand)
+                    | Self::IsMember(operand, _)
                     | Self::IsUndefined(operand) => vec![operand],
                     Self::Index { array: left, index: right }
                     | Self::Binary(_, left, right)
@@ -29,7 +32,9 @@ macro_rules! define_accessors {
                     | Self::Or(operands)
                     | Self::Call(Call { arguments: operands, .. }) => Vec::from_iter(operands),
                     Self::Conditional(operands) => Vec::from_iter(&$($mutable)? **operands),
-                    Self::Forall(quantifier, body) | Self::Exists(quantifier, body) => {
+                    Self::Forall(quantifier, body)
+                    | Self::Exists(quantifier, body)
+                    | Self::Count(quantifier, body) => {
                         let mut operands = quantifier.domain.$list_bounds();
                         operands.push(body);
                         operands
@@ -45,7 +50,12 @@ macro_rules! define_accessors {
             ) -> (Vec<&$($mutable)? Expression>, Vec<&$($mutable)? Vec<Statement>>) {
                 match self {
                     Self::Assign { target, value } => (vec![target, value], Vec::new()),
+                    Self::Add { value, entries } => {
+                        let multiset = entries.domain.$list_bounds();
+                        ([value].into_iter().chain(multiset).collect(), Vec::new())
+                    }
                     Self::Clear(operand)
+                    | Self::Remove(operand)
                     | Self::Undefine(operand)
                     | Self::Assume(operand)
                     | Self::Return(Some(operand))

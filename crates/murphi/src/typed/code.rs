@@ -58,7 +58,8 @@ pub enum ExpressionKind {
         record: Box<Expression>,
         field: usize,
     },
-    /// `array` is a designator. An index outside the index type fails.
+    /// `array` is a designator. An index outside the index type fails. For a multiset, `index` is an
+    /// index variable, which fails if it ranges over another multiset or if its entry is free.
     Index {
         array: Box<Expression>,
         index: Box<Expression>,
@@ -80,6 +81,17 @@ pub enum ExpressionKind {
     Call(Call),
     /// The operand is a scalar designator.
     IsUndefined(Box<Expression>),
+    /// `UNDEFINED`, only as a whole argument that is passed by value.
+    Undefined,
+    /// The operand as a value of this expression's type, with which it shares a member. It fails for
+    /// a value of another member, and may be undefined wherever a designator may.
+    Convert(Box<Expression>),
+    /// Whether the operand is a value of the enum or scalarset.
+    IsMember(Box<Expression>, TypeId),
+    /// The number of elements of a multiset for which the predicate holds.
+    Count(Box<Quantifier>, Box<Expression>),
+    /// Whether two index variables denote the same entry of the same multiset.
+    SameEntry(VariableId, VariableId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -142,6 +154,8 @@ pub enum Domain {
         to: Expression,
         step: Option<Expression>,
     },
+    /// The index of each entry of a multiset that is occupied when its turn comes, ascending.
+    Multiset(Alias),
 }
 
 #[derive(Clone, Debug)]
@@ -161,14 +175,24 @@ pub struct Statement {
 /// `put` prints nothing. It is absent from the tree, or an empty `Alias` if it calls a function.
 #[derive(Clone, Debug)]
 pub enum StatementKind {
-    /// Evaluates `value`, then the location of `target`. A scalar must be defined and within the
-    /// target's bounds. Aggregates have the same shape and bounds and are copied unchecked.
+    /// Evaluates `value`, then the location of `target`. A scalar must be within the target's
+    /// bounds and, except with CMurphi's semantics, defined. Aggregates have the same shape and bounds and are copied unchecked.
     Assign {
         target: Expression,
         value: Expression,
     },
+    /// Empties multisets, and sets the other scalars to their lowest values.
     Clear(Expression),
     Undefine(Expression),
+    /// Evaluates `value` like a `return`, then locates the multiset of `entries`, and fills its first
+    /// free entry. It fails if there is none.
+    Add {
+        value: Expression,
+        entries: Box<Quantifier>,
+    },
+    /// Frees the entry of an element of a multiset. `MultisetRemovePred` is a `For` around an `If`
+    /// around this.
+    Remove(Expression),
     /// The branches are the `if` and `elsif` clauses.
     If {
         branches: Vec<(Expression, Vec<Statement>)>,

@@ -7,7 +7,9 @@
 mod children;
 mod code;
 mod instances;
+mod multisets;
 mod types;
+mod unions;
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
@@ -16,7 +18,9 @@ use fleetcheck_model::FairnessKind;
 
 pub use code::*;
 pub use instances::count_interval;
+pub use multisets::Entries;
 pub use types::*;
+pub use unions::NULL_VALUE;
 
 /// A byte range of the source text and the 1-based line on which it starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -58,6 +62,13 @@ pub struct TypedModel {
     pub variables: Vec<Variable>,
     /// The variable that contains the location of each reference alias.
     pub alias_roots: HashMap<VariableId, VariableId>,
+    /// For each index variable over a multiset, the reference alias of that multiset.
+    pub index_sources: HashMap<VariableId, VariableId>,
+    /// The model declares a union or a multiset. An assignment then copies an undefined scalar,
+    /// some types are [nullable](Self::is_nullable), and a loop without `by` may be empty.
+    pub has_cmurphi_semantics: bool,
+    /// The description and the line of the first construct that Rumur lacks and CMurphi has.
+    pub cmurphi_construct: Option<(&'static str, u32)>,
     pub functions: Vec<Function>,
     /// Their guards are `None`.
     pub start_states: Vec<Rule>,
@@ -175,7 +186,8 @@ pub struct Header {
     /// Parameters of the enclosing rulesets, outermost first.
     pub parameters: Vec<RulesetParameter>,
     /// Enclosing aliases, outermost first. They are bound once, after the parameters and before
-    /// the guard or condition.
+    /// the guard or condition. A `choose` is a parameter with an alias of its multiset, after which
+    /// the rule is disabled unless the entry is occupied.
     pub aliases: Vec<Alias>,
     pub span: Span,
 }

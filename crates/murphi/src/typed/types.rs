@@ -20,6 +20,8 @@ pub struct Type {
     pub kind: TypeKind,
     /// 1 for a scalar type.
     pub scalar_count: usize,
+    /// It is a multiset or contains one.
+    pub has_multiset: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -43,6 +45,17 @@ pub enum TypeKind {
     },
     Array {
         index: TypeId,
+        element: TypeId,
+    },
+    /// Distinct enums and named scalarsets, whose values are numbered consecutively.
+    Union {
+        members: Vec<TypeId>,
+    },
+    /// One *entry* per value of the range `index`, which starts at 0. An entry is a scalar of type
+    /// `flag`, which is defined if the entry is occupied, followed by an `element` without multisets.
+    Multiset {
+        index: TypeId,
+        flag: TypeId,
         element: TypeId,
     },
 }
@@ -83,6 +96,7 @@ impl Default for Types {
             name: None,
             kind,
             scalar_count: 1,
+            has_multiset: false,
         };
         Self(
             [TypeKind::Boolean, TypeKind::Integer]
@@ -101,7 +115,7 @@ impl Index<TypeId> for Types {
 }
 
 impl Types {
-    /// Returns the inclusive bounds of a scalar type, or `None` for a record or an array.
+    /// Returns the inclusive bounds of a scalar type, or `None` for an aggregate.
     pub fn get_bounds(&self, type_id: TypeId) -> Option<(i64, i64)> {
         match &self[type_id].kind {
             TypeKind::Boolean => Some((0, 1)),
@@ -109,7 +123,8 @@ impl Types {
             TypeKind::Range { low, high } => Some((*low, *high)),
             TypeKind::Enum { members } => Some((0, members.len() as i64 - 1)),
             TypeKind::Scalarset { size } => Some((0, size - 1)),
-            TypeKind::Record { .. } | TypeKind::Array { .. } => None,
+            TypeKind::Union { .. } => Some((0, self.list_members(type_id).last()?.1.end - 1)),
+            TypeKind::Record { .. } | TypeKind::Array { .. } | TypeKind::Multiset { .. } => None,
         }
     }
 
@@ -142,12 +157,16 @@ impl Types {
             (TypeKind::Boolean, _) => (value != 0).to_string(),
             (TypeKind::Enum { members }, _) => members[value as usize].clone(),
             (TypeKind::Scalarset { .. }, Some(name)) => format!("{name}_{value}"),
+            (TypeKind::Union { .. }, _) => {
+                let (member, value) = self.resolve_member(type_id, value);
+                self.format_value(member, value)
+            }
             _ => value.to_string(),
         }
     }
 
     /// Lists the scalars of a variable called `name`: record fields in declaration order and
-    /// array elements by ascending index.
+    /// array elements by ascending index. Entry 0 of multiset `m` is `m{0}?`, its flag, and `m{0}`.
     pub fn list_scalars(&self, name: &str, type_id: TypeId) -> Vec<Scalar> {
         let mut scalars = Vec::with_capacity(self[type_id].scalar_count);
         let mut stack = vec![Scalar {
@@ -179,6 +198,17 @@ impl Types {
                             subscripts: [&parent.subscripts[..], &[subscript]].concat(),
                         }
                     }));
+                }
+                &TypeKind::Multiset { flag, element, .. } => {
+                    for entry in (0..self.get_entries(parent.type_id).count).rev() {
+                        stack.extend([(element, ""), (flag, "?")].map(|(type_id, suffix)| {
+                            Scalar {
+                                name: format!("{}{{{entry}}}{suffix}", parent.name),
+                                type_id,
+                                subscripts: parent.subscripts.clone(),
+                            }
+                        }));
+                    }
                 }
                 _ => scalars.push(parent),
             }

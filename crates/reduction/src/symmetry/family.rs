@@ -1,17 +1,18 @@
 //! The fields that permutations act on, grouped so that each group is mapped onto itself.
 
 use fleetcheck_codegen::BitPosition;
-use fleetcheck_model::{Field, create_low_mask};
+use fleetcheck_model::{Field, FieldValues, create_low_mask};
 
-use super::Action;
+use super::hashing::mix_hash;
+use super::multisets::{self, Multiset};
+use super::{Action, ValueTable};
 
 /// The fields that differ only in their scalarset subscripts, such as `channel[i][j].kind`.
 /// Families of plain values that are adjacent at every subscript are merged into a wider one.
 pub(super) struct Family {
     /// The scalarset of each subscript, outermost first.
     pub subscript_scalarsets: Vec<usize>,
-    /// The scalarset whose values the fields hold.
-    pub value_scalarset: Option<usize>,
+    pub values: FieldValues,
     pub width: u32,
     /// The position of each member, in row-major order of the subscripts.
     pub positions: Vec<BitPosition>,
@@ -19,14 +20,15 @@ pub(super) struct Family {
     elements: Vec<u8>,
     /// Per subscript, the distance in `positions` between consecutive values.
     strides: Vec<usize>,
-    /// The first element of `value_scalarset`.
-    first_value: Option<usize>,
+    value_table: ValueTable,
 }
 
 /// The families of a state.
 pub(super) struct FamilySet {
     pub families: Vec<Family>,
-    /// State mask of all members.
+    /// Their fields are in no family.
+    multisets: Vec<Multiset>,
+    /// State mask of all members and multisets.
     mask: Vec<u64>,
 }
 
@@ -45,10 +47,9 @@ impl Family {
             strides.iter_mut().for_each(|stride| *stride *= size);
             strides.push(1);
         }
-        let value_scalarset = action.layout.field_scalarsets[first];
         Self {
             subscript_scalarsets: coordinates.iter().map(|entry| entry.scalarset).collect(),
-            value_scalarset,
+            values: action.layout.field_values[first].clone(),
             width: action.fields[first].width,
             positions: (members.iter().map(|&member| &action.fields[member]))
                 .map(|&Field { word, shift, .. }| BitPosition { word, shift })
@@ -58,14 +59,14 @@ impl Family {
                 .map(|coordinate| action.get_element(coordinate) as u8)
                 .collect(),
             strides,
-            first_value: value_scalarset.map(|scalarset| action.element_ranges[scalarset].start),
+            value_table: action.create_value_table(first),
         }
     }
 
     /// Whether each member of `next` directly follows the corresponding member of this family.
     fn can_absorb(&self, next: &Self) -> bool {
-        self.value_scalarset.is_none()
-            && next.value_scalarset.is_none()
+        self.values == FieldValues::None
+            && next.values == FieldValues::None
             && self.subscript_scalarsets == next.subscript_scalarsets
             && (self.positions.iter().zip(&next.positions))
                 .all(|(low, high)| low.word == high.word && low.shift + self.width == high.shift)
@@ -77,7 +78,7 @@ impl Family {
 
     /// Whether a member relates several elements, so that its signature depends on their colors.
     pub fn is_relation(&self) -> bool {
-        self.strides.len() + usize::from(self.value_scalarset.is_some()) > 1
+        self.strides.len() + usize::from(self.values != FieldValues::None) > 1
     }
 
     /// Calls `visit(subscript elements, code)` for each member that is defined in `state`, until it
@@ -100,17 +101,17 @@ impl Family {
         {
             member += usize::from(labeling[usize::from(element)] - first) * stride;
         }
-        let code = self.first_value.map_or(code, |first| {
-            u64::from(labeling[first + code as usize - 1]) + 1 - first as u64
-        });
-        (self.positions[member], code)
+        (
+            self.positions[member],
+            self.value_table.map_code(labeling, code),
+        )
     }
 
     /// Adds to the signature of each element a hash of the members in which it occurs. The hash
     /// sees other elements only through `colors` and equality, so it is invariant under labelings.
     fn add_signatures(&self, salt: u64, state: &[u64], colors: &[u8], signatures: &mut [u64]) {
         self.visit_members(state, |subscripts, code| {
-            let value = self.first_value.map(|first| first + code as usize - 1);
+            let value = self.value_table.find_element(code);
             let mut hash = mix_hash(salt, value.map_or(code, |value| colors[value].into()));
             let mut previous = value;
             for element in subscripts.iter().map(|&element| usize::from(element)) {
@@ -138,9 +139,9 @@ impl FamilySet {
         let mut families: Vec<Family> = Vec::new();
         for (index, coordinates) in action.layout.field_coordinates.iter().enumerate() {
             let is_fixed =
-                coordinates.is_empty() && action.layout.field_scalarsets[index].is_none();
+                coordinates.is_empty() && action.layout.field_values[index] == FieldValues::None;
             let is_first = coordinates.iter().all(|coordinate| coordinate.value == 0);
-            if is_fixed || !is_first {
+            if is_fixed || !is_first || action.layout.find_multiset(index).is_some() {
                 continue;
             }
             let family = Family::new(action, index);
@@ -155,7 +156,24 @@ impl FamilySet {
                 mask[position.word] |= family.get_value_mask() << position.shift;
             }
         }
-        Self { families, mask }
+        let layouts = action.layout.multisets.iter();
+        for field in layouts
+            .clone()
+            .flat_map(|it| &action.fields[it.get_fields()])
+        {
+            mask[field.word] |= field.get_mask();
+        }
+        Self {
+            families,
+            multisets: layouts
+                .map(|layout| Multiset::new(action, layout))
+                .collect(),
+            mask,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.families.is_empty() && self.multisets.is_empty()
     }
 
     /// Overwrites this set's fields in `image` with those of the image of `state`.
@@ -170,6 +188,7 @@ impl FamilySet {
                 true
             });
         }
+        multisets::write_images(&self.multisets, labeling, state, image);
     }
 
     /// Whether `labeling` leaves this set's fields of `state` unchanged. It suffices to test the
@@ -180,11 +199,11 @@ impl FamilySet {
                 let (position, code) = family.map_member(labeling, subscripts, code);
                 (state[position.word] >> position.shift) & family.get_value_mask() == code
             })
-        })
+        }) && multisets::is_automorphism(&self.multisets, labeling, state)
     }
 
     /// Overwrites `signatures` from the families that satisfy `is_included`. Returns whether a
-    /// relation was among them.
+    /// relation was among them. Multisets are relations, and always included.
     pub fn compute_signatures(
         &self,
         is_included: impl Fn(&Family) -> bool,
@@ -193,7 +212,10 @@ impl FamilySet {
         signatures: &mut [u64],
     ) -> bool {
         signatures.fill(0);
-        let mut has_relation = false;
+        let mut has_relation = !self.multisets.is_empty();
+        for multiset in &self.multisets {
+            multiset.add_signatures(state, colors, signatures);
+        }
         for (family, index) in self.families.iter().zip(1..) {
             if is_included(family) {
                 has_relation |= family.is_relation();
@@ -202,10 +224,4 @@ impl FamilySet {
         }
         has_relation
     }
-}
-
-/// A folded multiply. A collision only weakens refinement; canonical forms stay exact.
-pub(super) fn mix_hash(hash: u64, value: u64) -> u64 {
-    let product = u128::from(hash ^ value ^ 0x2545_f491_4f6c_dd1d) * 0x9e37_79b9_7f4a_7c15;
-    (product >> 64) as u64 ^ product as u64
 }

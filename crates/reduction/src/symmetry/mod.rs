@@ -5,7 +5,9 @@
 
 mod enumeration;
 mod family;
+mod hashing;
 mod large_rows;
+mod multisets;
 mod partition;
 mod rows;
 mod search;
@@ -47,6 +49,26 @@ struct Action {
     element_ranges: Vec<Range<usize>>,
 }
 
+/// The element for which each code of a field stands. Any code beyond its length stands for none.
+struct ValueTable(Vec<Option<u8>>);
+
+impl ValueTable {
+    #[inline(always)]
+    fn find_element(&self, code: u64) -> Option<usize> {
+        self.0
+            .get(code as usize)
+            .copied()
+            .flatten()
+            .map(usize::from)
+    }
+
+    #[inline(always)]
+    fn map_code(&self, labeling: &[u8], code: u64) -> u64 {
+        let element = self.find_element(code);
+        element.map_or(code, |it| code + u64::from(labeling[it]) - it as u64)
+    }
+}
+
 impl Action {
     fn count_elements(&self) -> usize {
         self.element_ranges.last().map_or(0, |range| range.end)
@@ -54,6 +76,19 @@ impl Action {
 
     fn get_element(&self, coordinate: &Coordinate) -> usize {
         self.element_ranges[coordinate.scalarset].start + coordinate.value
+    }
+
+    fn create_value_table(&self, field: usize) -> ValueTable {
+        let mut elements = Vec::new();
+        for (scalarset, first_code) in self.layout.field_values[field].list_scalarsets() {
+            elements.resize(first_code, None);
+            elements.extend(
+                self.element_ranges[scalarset]
+                    .clone()
+                    .map(|it| Some(it as u8)),
+            );
+        }
+        ValueTable(elements)
     }
 
     /// Returns the image of `rule` under the labeling `get_label`.
@@ -133,6 +168,7 @@ impl ScalarsetGroup {
         image
     }
 
+    /// The parameter of a `choose` stays, although the permutation may move its element.
     pub fn permute_rule(&self, permutation: &Permutation, rule: usize) -> usize {
         let get_label = |element| usize::from(permutation.labeling[element]);
         self.action.permute_rule(rule, get_label)
@@ -175,6 +211,10 @@ impl Symmetry for ScalarsetGroup {
     }
 
     fn create_canonicalizer(&self) -> Result<Box<dyn Canonicalizer>, CompileError> {
+        // The other methods move whole fields, and rename only fields that hold nothing but a scalarset.
+        if self.action.layout.has_unions_or_multisets() {
+            return Ok(self.create_general_canonicalizer());
+        }
         if let Some(canonicalizer) = rows::create_canonicalizer(self)? {
             return Ok(canonicalizer);
         }

@@ -4,7 +4,7 @@
 //! hold it. Elements with equal rows are interchangeable, so the sorted state is canonical.
 
 use fleetcheck_codegen::{Column, RowSorter, RowTable};
-use fleetcheck_model::{Canonicalizer, CompileError};
+use fleetcheck_model::{Canonicalizer, CompileError, FieldValues};
 
 use super::family::{Family, FamilySet};
 use super::{ScalarsetGroup, count_assignments, large_rows};
@@ -43,7 +43,7 @@ pub(super) fn create_canonicalizer(
 fn list_columns(families: &FamilySet, scalarset: usize) -> Vec<Column> {
     let columns = families.families.iter().filter_map(|family| {
         let width = family.width;
-        if family.value_scalarset == Some(scalarset) {
+        if family.values == FieldValues::Scalarset(scalarset) {
             let position = family.positions[0];
             Some(Column::Reference { position, width })
         } else if family.subscript_scalarsets == [scalarset] {

@@ -14,7 +14,8 @@ use std::sync::Arc;
 
 use fleetcheck_model::{CancellationToken, Canonicalizer};
 
-use super::family::{Family, FamilySet, mix_hash};
+use super::family::{Family, FamilySet};
+use super::hashing::mix_hash;
 use super::partition::Partition;
 use super::{Action, divide_assignment_count};
 
@@ -223,7 +224,7 @@ impl Search<'_> {
     fn refine_node(&mut self, node: &mut Node, mut is_included: fn(&Family) -> bool) {
         let (families, partition) = (self.families, &mut node.partition);
         let signatures = &mut self.workspace.signatures;
-        while !partition.is_discrete() && !families.families.is_empty() {
+        while !partition.is_discrete() && !families.is_empty() {
             let has_relation =
                 families.compute_signatures(is_included, self.state, &partition.colors, signatures);
             if !partition.split_cells(signatures) || !has_relation {
@@ -235,7 +236,7 @@ impl Search<'_> {
 
     fn find_inhomogeneous_cell(&mut self, node: &Node) -> Option<Range<usize>> {
         let families = self.families;
-        if node.partition.is_discrete() || families.families.is_empty() {
+        if node.partition.is_discrete() || families.is_empty() {
             return None;
         }
         let labeling = &mut self.workspace.labeling;

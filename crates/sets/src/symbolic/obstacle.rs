@@ -16,6 +16,8 @@ pub enum Obstacle {
     Untranslatable { name: String, line: u32 },
     #[error("the symmetry group has over {0} conjugacy classes, or over 2^128 elements")]
     LargeSymmetryGroup(usize),
+    #[error("the symmetry permutes a scalarset within the elements of a multiset")]
+    PermutedMultiset,
     #[error("the model has an expression that nests over {MAX_TERM_DEPTH} operations")]
     DeepTerm,
     #[error("{}", crate::SetError::LargeDecisionTrees)]

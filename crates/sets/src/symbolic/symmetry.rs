@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use fleetcheck_model::ir::Operator;
-use fleetcheck_model::{CodeRequirement, PermutationClass, ScalarsetLayout};
+use fleetcheck_model::{CodeRequirement, FieldValues, PermutationClass, ScalarsetLayout};
 use itertools::Itertools;
 
 use super::Obstacle;
@@ -37,6 +37,9 @@ pub fn list_classes(
     const OBSTACLE: Obstacle = Obstacle::LargeSymmetryGroup(MAX_CLASS_COUNT);
     let no_scalarsets = ScalarsetLayout::default();
     let layout = scalarsets.unwrap_or(&no_scalarsets);
+    if !layout.multisets.is_empty() {
+        return Err(Obstacle::PermutedMultiset);
+    }
     if layout.sizes.iter().any(|&size| size > MAX_SCALARSET_SIZE) {
         return Err(OBSTACLE);
     }
@@ -147,18 +150,22 @@ fn create_fixed_condition(
     permutations: &[Vec<usize>],
 ) -> TermId {
     let read_field = |field: usize| slices.read_field(terms, field);
-    let create_code = |value: usize| TermId::from_code(value as u32 + 1);
+    let create_code = |code: usize| TermId::from_code(code as u32);
     let equalities = (layout.field_coordinates.iter().enumerate()).map(|(field, coordinates)| {
         let offsets = (coordinates.iter())
             .map(|entry| permutations[entry.scalarset][entry.value] * entry.stride);
         let target = layout.get_field_orbit(field) + offsets.sum::<usize>();
-        let images = layout.field_scalarsets[field].map_or(&[][..], |set| &permutations[set]);
-        let moved = images
-            .iter()
-            .enumerate()
-            .filter(|(value, image)| value != *image);
-        let image = moved.fold(read_field(field), |other, (value, &image)| {
-            let test = terms.create_binary(Operator::Equal, read_field(field), create_code(value));
+        let scalarsets = layout.field_values[field].list_scalarsets().into_iter();
+        let images = scalarsets.flat_map(|(scalarset, first_code)| {
+            (first_code..).zip(
+                permutations[scalarset]
+                    .iter()
+                    .map(move |it| first_code + it),
+            )
+        });
+        let moved = images.filter(|(code, image)| code != image);
+        let image = moved.fold(read_field(field), |other, (code, image)| {
+            let test = terms.create_binary(Operator::Equal, read_field(field), create_code(code));
             terms.create_select(test, create_code(image), other)
         });
         terms.create_binary(Operator::Equal, read_field(target), image)
@@ -176,7 +183,7 @@ pub fn list_row_inversions(
 ) -> Vec<TermId> {
     let mut rows = BTreeMap::<_, Vec<_>>::new();
     for (field, coordinates) in layout.field_coordinates.iter().enumerate() {
-        if let ([index], None) = (&coordinates[..], layout.field_scalarsets[field])
+        if let ([index], FieldValues::None) = (&coordinates[..], &layout.field_values[field])
             && index.value > 0
         {
             (rows.entry((index.scalarset, index.value)).or_default())

@@ -50,6 +50,7 @@ impl Checker<'_> {
             }
             ast::ItemKind::Rule {
                 fairness,
+                priority,
                 name,
                 guard,
                 body,
@@ -57,7 +58,15 @@ impl Checker<'_> {
                 let header = self.create_header(name, "rule", self.model.rules.len(), item.span)?;
                 let rule = self.check_rule(header, guard.as_ref(), body)?;
                 let fairness = fairness.as_ref().map(|fairness| fairness.node);
-                self.model.rules.push(Rule { fairness, ..rule });
+                if let Some(priority) = priority {
+                    self.record_cmurphi_construct("a rule priority", priority.span);
+                }
+                let priority = priority.as_ref().map_or(0, |priority| priority.node);
+                self.model.rules.push(Rule {
+                    fairness,
+                    priority,
+                    ..rule
+                });
             }
             ast::ItemKind::Property(property) => self.check_property(property, item.span)?,
             ast::ItemKind::Ruleset(quantifiers, items) => {
@@ -201,6 +210,7 @@ impl Checker<'_> {
         Ok(Rule {
             header,
             fairness: None,
+            priority: 0,
             guard,
             locals,
             body,

@@ -140,7 +140,11 @@ impl Mutator<'_> {
             } => {
                 self.declaration
                     .clone_from(&self.outline.rules[self.rule_count].name);
-                self.rules = [self.rule_count].into();
+                // With priorities, the guard of one rule can disable any other.
+                self.rules = match self.model.rules.iter().any(|rule| rule.priority != 0) {
+                    true => (0..self.outline.rules.len()).collect(),
+                    false => [self.rule_count].into(),
+                };
                 self.rule_count += 1;
                 if let Some(fairness) = fairness.as_ref().filter(|_| !self.model.leadsto.is_empty())
                 {

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use fleetcheck_model::{CancellationToken, Failure};
 
-use super::{Interpreter, Slot};
+use super::{Instantiation, Interpreter, Slot};
 use crate::TypedModel;
 use crate::typed::{Alias, CoverId, Header, Rule, Span, TypeId, VariableId, VariableKind};
 
@@ -50,16 +50,33 @@ impl<'a> Evaluation<'a> {
         }
     }
 
-    /// Returns whether the guard held.
-    pub fn run_rule(&mut self, rule: &Rule, arguments: &[i64]) -> Evaluated<bool> {
-        self.bind_header(&rule.header, arguments)?;
-        if let Some(guard) = &rule.guard
-            && !self.evaluate_condition(guard)?
-        {
+    /// Binds the header of `rule`, and returns whether its guard holds.
+    pub fn evaluate_guard(&mut self, rule: &Rule, arguments: &[i64]) -> Evaluated<bool> {
+        let result = self.bind_header(&rule.header, arguments).and_then(|()| {
+            (rule.guard.as_ref()).map_or(Ok(true), |guard| self.evaluate_condition(guard))
+        });
+        match result {
+            Err(Interrupt::Abandoned) => Ok(false),
+            result => result,
+        }
+    }
+
+    /// Returns whether the rule was enabled. `blockers` are the instances that take priority over it.
+    pub fn run_rule(
+        &mut self,
+        rule: &Instantiation<Rule>,
+        blockers: &[Instantiation<Rule>],
+    ) -> Evaluated<bool> {
+        if !self.evaluate_guard(rule.declaration, &rule.arguments)? {
             return Ok(false);
         }
-        self.bind_locals(&rule.locals);
-        self.run_block(&rule.body).map(|_| true)
+        for blocker in blockers {
+            if self.run_in_scope(|it| it.evaluate_guard(blocker.declaration, &blocker.arguments))? {
+                return Ok(false);
+            }
+        }
+        self.bind_locals(&rule.declaration.locals);
+        self.run_block(&rule.declaration.body).map(|_| true)
     }
 
     pub fn bind_header(&mut self, header: &Header, arguments: &[i64]) -> Evaluated<()> {

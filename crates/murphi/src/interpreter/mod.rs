@@ -88,6 +88,8 @@ pub struct Interpreter<'m> {
     /// The properties of any kind that can reach a `cover` statement.
     covering_properties: Vec<Instantiation<'m, Property>>,
     assumptions: Vec<Instantiation<'m, Property>>,
+    /// The rule instances that take priority over some other, by ascending priority number.
+    blockers: Vec<Instantiation<'m, Rule>>,
     multisets: Vec<(usize, Entries)>,
     /// The canonical encoding, for callers that store many states. Evaluation does not use it.
     pub layout: Layout,
@@ -106,8 +108,14 @@ impl<'m> Interpreter<'m> {
         let covering_properties = (model.list_properties())
             .map(|(_, property)| property)
             .filter(|property| !property.covers.is_empty());
+        let last_priority = model.rules.iter().map(|rule| rule.priority).max();
+        let blockers = model.rules.iter().enumerate();
+        let mut blockers =
+            instantiate_all(blockers.filter(|it| Some(it.1.priority) != last_priority));
+        blockers.sort_by_key(|blocker| blocker.declaration.priority);
         Self {
             model,
+            blockers,
             start_states: instantiate_all(model.start_states.iter().enumerate()),
             rules: instantiate_all(model.rules.iter().enumerate()),
             invariants: instantiate_all(model.invariants.iter().enumerate()),
@@ -132,7 +140,10 @@ impl<'m> Interpreter<'m> {
     /// Evaluates the guard of `rule` and, if it holds, the body and the global assumptions.
     pub fn fire_rule(&self, rule: &Instantiation<Rule>, state: &[Slot]) -> Firing {
         let mut evaluation = Evaluation::new(self, state);
-        let effect = match evaluation.run_rule(rule.declaration, &rule.arguments) {
+        let priority = rule.declaration.priority;
+        let blocker_count =
+            (self.blockers).partition_point(|it| it.declaration.priority < priority);
+        let effect = match evaluation.run_rule(rule, &self.blockers[..blocker_count]) {
             Ok(true) => {
                 let mut successor = evaluation.globals.into_owned();
                 normalize_multisets(&self.multisets, &mut successor);

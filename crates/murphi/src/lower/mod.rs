@@ -11,6 +11,7 @@ mod functions;
 mod loops;
 mod multisets;
 mod normalization;
+mod priorities;
 mod properties;
 mod statements;
 mod storage;
@@ -114,6 +115,7 @@ pub fn lower_program(model: &TypedModel, options: &LowerOptions) -> Result<Progr
         }),
         failures: Vec::new(),
     };
+    lowerer.apply_priorities(&mut program)?;
     lowerer.append_normalizations(&mut program);
     program.failures = lowerer.list_failures();
     Ok(program)

@@ -134,7 +134,7 @@ fn collect_results(
             StatementKind::For { quantifier, .. } => {
                 let type_id = model.variables[quantifier.variable].type_id;
                 is_last &= matches!(quantifier.domain, Domain::Type);
-                is_last &= model.types.is_scalarset(type_id);
+                is_last &= model.types.has_scalarset_member(type_id);
             }
             StatementKind::While { .. } => is_last = false,
             _ => {}

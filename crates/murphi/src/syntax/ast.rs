@@ -209,6 +209,7 @@ pub enum ItemKind {
     },
     Rule {
         fairness: Option<Spanned<FairnessKind>>,
+        priority: Option<Spanned<i64>>,
         name: Option<String>,
         guard: Option<Expression>,
         body: Body,

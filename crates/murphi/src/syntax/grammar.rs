@@ -61,6 +61,11 @@ peg::parser! {
         rule string() -> String
             = token:token(TokenKind::String) { unescape_string(token.text) } / expected!("a string")
 
+        rule integer() -> i64
+            = token:token(TokenKind::Number) {?
+                parse_integer(token.text).map_err(|message| stream.abort_parse(token.span, message))
+            }
+
         rule list<T>(element: rule<T>) -> Vec<T> = elements:(element() ++ ",") ","? { elements }
 
         rule binding<T>(value: rule<T>) -> NameGroup<T>
@@ -144,11 +149,7 @@ peg::parser! {
                 / call:call() { ExpressionKind::Call(call) }
                 / designator()
             ) { kind }
-            / token:token(TokenKind::Number) {?
-                parse_integer(token.text)
-                    .map(ExpressionKind::Integer)
-                    .map_err(|message| stream.abort_parse(token.span, message))
-            }
+            / value:integer() { ExpressionKind::Integer(value) }
             / value:quiet!{"true" { true } / "false" { false }} { ExpressionKind::Boolean(value) }
             / quiet!{"("} inner:expression() ")" { ExpressionKind::Parenthesized(Box::new(inner)) }
             / quiet!{"+"} inner:nested(<operand()>) { ExpressionKind::Parenthesized(Box::new(inner)) }
@@ -313,10 +314,13 @@ peg::parser! {
             = fairness:quiet!{spanned(<word("strong") word("fair") { FairnessKind::Strong } / word("fair") { FairnessKind::Weak }>)}
                 reject(<"ruleset">, "fairness belongs to a rule; write `fair rule` within the ruleset")? { fairness }
 
+        /// Without a name after it, the number would begin the guard.
+        rule priority() -> Spanned<i64> = priority:spanned(<integer()>) &token(TokenKind::String) { priority }
+
         rule rule_item() -> ItemKind
-            = fairness:fairness()? quiet!{"rule"} name:string()? guard:(guard:expression() "==>" { guard })?
+            = fairness:fairness()? quiet!{"rule"} priority:priority()? name:string()? guard:(guard:expression() "==>" { guard })?
                 body:body() end(<"endrule">) {
-                ItemKind::Rule { fairness, name, guard, body }
+                ItemKind::Rule { fairness, priority, name, guard, body }
             }
             / quiet!{"startstate"} name:string()? body:body() end(<"endstartstate">) { ItemKind::StartState { name, body } }
             / quiet!{"ruleset"} quantifiers:spanned(<quantifier(false) ++ (";"+)>) ";"* "do"

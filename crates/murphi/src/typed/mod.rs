@@ -206,6 +206,8 @@ pub struct Rule {
     pub header: Header,
     /// Applies to each instance separately.
     pub fairness: Option<FairnessKind>,
+    /// The rule is disabled while the guard of one with a lower number holds. The default is 0.
+    pub priority: i64,
     pub guard: Option<Expression>,
     pub locals: Vec<VariableId>,
     pub body: Vec<Statement>,

@@ -119,6 +119,9 @@ impl SymbolicModel {
         check_field_count(fields.len())?;
         let slices = Slices::new(&program.layout);
         let terms = Terms::new(slices.positions.clone(), 1);
+        if scalarsets.is_some_and(|layout| !layout.multisets.is_empty()) {
+            return Err(Obstacle::PermutedMultiset);
+        }
         let mut translator = Translator::new(program, &terms, &slices, stop);
         let covers = (program.cover_conditions.iter())
             .map(|(cover, condition)| Ok((*cover, translator.translate_condition(condition)?)));

@@ -28,7 +28,7 @@ pub struct ConjugacyClass {
     pub is_fixed: TermId,
 }
 
-/// Lists the classes, the identity first.
+/// Lists the classes, the identity first. No permutation may reorder a multiset.
 pub fn list_classes(
     terms: &Terms,
     slices: &Slices,
@@ -37,9 +37,6 @@ pub fn list_classes(
     const OBSTACLE: Obstacle = Obstacle::LargeSymmetryGroup(MAX_CLASS_COUNT);
     let no_scalarsets = ScalarsetLayout::default();
     let layout = scalarsets.unwrap_or(&no_scalarsets);
-    if !layout.multisets.is_empty() {
-        return Err(Obstacle::PermutedMultiset);
-    }
     if layout.sizes.iter().any(|&size| size > MAX_SCALARSET_SIZE) {
         return Err(OBSTACLE);
     }

@@ -8,6 +8,7 @@ mod declarations;
 mod expressions;
 mod fragments;
 mod lvalues;
+mod multisets;
 mod routines;
 mod rules;
 mod statements;
@@ -18,6 +19,7 @@ use std::rc::Rc;
 
 pub use fragments::Fragment;
 use lvalues::Variable;
+pub use multisets::generate_multiset_model;
 use routines::Routine;
 pub use temporal::{generate_symmetric_model, generate_temporal_model};
 use types::Type;

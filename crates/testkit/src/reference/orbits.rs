@@ -1,23 +1,24 @@
 //! Orbits by brute force: the closure of each state under swaps of adjacent scalarset values.
 
-use fleetcheck_murphi::interpreter::{Slot, State};
-use fleetcheck_murphi::typed::{Scalar, TypeId};
+use fleetcheck_murphi::interpreter::{Slot, State, normalize_multisets};
+use fleetcheck_murphi::typed::{Scalar, TypeId, Types};
 
 use super::StateGraph;
 
 /// Exchanges the values `low` and `low + 1` of a scalarset.
-struct Swap {
+struct Swap<'m> {
+    types: &'m Types,
     scalarset: TypeId,
     low: i64,
 }
 
-impl Swap {
+impl Swap<'_> {
     fn map_value(&self, type_id: TypeId, value: i64) -> i64 {
-        let is_swapped = type_id == self.scalarset && (self.low..=self.low + 1).contains(&value);
-        if is_swapped {
-            2 * self.low + 1 - value
-        } else {
-            value
+        let (member, offset) = self.types.resolve_member(type_id, value);
+        match offset.wrapping_sub(self.low) {
+            0 if member == self.scalarset => value + 1,
+            1 if member == self.scalarset => value - 1,
+            _ => value,
         }
     }
 
@@ -45,12 +46,17 @@ impl StateGraph<'_> {
     ) -> Vec<usize> {
         let model = self.interpreter.model;
         let scalars = model.list_state_scalars();
+        let multisets = model.list_state_multisets();
         let list_swaps = |&scalarset: &TypeId| {
             let (_, high) = model
                 .types
                 .get_bounds(scalarset)
                 .expect("a scalarset is scalar");
-            (0..high).map(move |low| Swap { scalarset, low })
+            (0..high).map(move |low| Swap {
+                types: &model.types,
+                scalarset,
+                low,
+            })
         };
         let swaps: Vec<_> = scalarsets.iter().flat_map(list_swaps).collect();
         let mut is_visited = vec![false; state_count];
@@ -66,10 +72,9 @@ impl StateGraph<'_> {
                     continue;
                 }
                 stack.extend(swaps.iter().map(|swap| {
-                    let image = self
-                        .states
-                        .get_index_of(&swap.map_state(&scalars, &self.states[index]));
-                    image
+                    let mut image = swap.map_state(&scalars, &self.states[index]);
+                    normalize_multisets(&multisets, &mut image);
+                    (self.states.get_index_of(&image))
                         .filter(|&image| self.nodes[image].level == self.nodes[index].level)
                         .expect("each level is closed under the permuted scalarsets")
                 }));

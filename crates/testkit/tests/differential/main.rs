@@ -8,6 +8,7 @@ mod corpus;
 mod generator;
 mod job_cache;
 mod known_reports;
+mod multisets;
 mod proviso;
 mod rumur;
 mod symmetry;

@@ -70,6 +70,7 @@ The third fix to one mechanism starts with a review of its design note.
 |---|---|
 | [Language](design/language.md) | Rumur's dialect of Murphi, so that another checker can confirm a count |
 | [Modelling mistakes](design/modelling-mistakes.md) | The evaluator reports a missing key or a conflicting `UNCHANGED`, and a speculation stops at one |
+| [Unions and multisets](design/unions-and-multisets.md) | CMurphi's types select its treatment of undefined values; a multiset is sorted after each step and each permutation |
 | [Front-end interface](design/front-end-interface.md) | Schedules, replay and validation are written once for both languages |
 | [TLA+ front end](design/tla-front-end.md) | A parser, resolver and reference interpreter that follow TLC's recorded answers |
 | [Constant values](design/constant-values.md) | The client decides what a bare word means, and an input without effect is a doubt |

@@ -5,15 +5,17 @@ use fleetcheck_job::{JobError, ReplayLimits, RunOptions, RunSpec, Schedule, repl
 use fleetcheck_murphi::symmetry::analyze_symmetry;
 use fleetcheck_murphi::{LowerOptions, ModelError, lower_model, outline_model, parse_model};
 use fleetcheck_testkit::comparison::compare_with_interpreter;
-use fleetcheck_testkit::generator::{Profile, generate_model};
+use fleetcheck_testkit::generator::{Profile, generate_model, generate_multiset_model};
 use fleetcheck_testkit::product::{ALL_REDUCTIONS, expect_reference_result, run_product};
 use fleetcheck_testkit::reference::StateGraph;
 use fleetcheck_testkit::seeds::Statistics;
 
 use crate::{Target, describe_acceptance};
 
-/// A model that uses every construct of the language.
+/// A model that uses every construct of Rumur's dialect.
 const DIALECT: &str = include_str!("../../crates/murphi/tests/frontend/dialect.m");
+/// One that uses CMurphi's types.
+const CMURPHI_DIALECT: &str = include_str!("../../crates/murphi/tests/frontend/cmurphi.m");
 /// The most states that the interpreter explores for one input.
 const STATE_LIMIT: usize = 200;
 /// The most states in which native code is compared with the interpreter.
@@ -29,8 +31,9 @@ const DEADLOCK_MODES: [DeadlockMode; 4] = [
 /// A model is lowered, or refused with a position that exists.
 pub const FRONT_END: Target = Target {
     name: "front_end",
-    generate_input: |seed| match seed % 2 {
-        0 => DIALECT.into(),
+    generate_input: |seed| match seed % 5 {
+        0 | 2 => DIALECT.into(),
+        4 => CMURPHI_DIALECT.into(),
         _ => generate_text(seed).into(),
     },
     check_input: check_front_end,
@@ -51,7 +54,10 @@ pub const SCHEDULE: Target = Target {
 };
 
 fn generate_text(seed: u64) -> String {
-    generate_model(seed, Profile::Full).text
+    match seed % 4 {
+        3 => generate_multiset_model(seed),
+        _ => generate_model(seed, Profile::Full).text,
+    }
 }
 
 fn check_front_end(input: &[u8]) -> String {

@@ -1,4 +1,4 @@
-//! The front end accepts and rejects the same corpus models as Rumur.
+//! The front end accepts and rejects the same corpus models as Rumur, and accepts those for CMurphi.
 
 use std::path::PathBuf;
 
@@ -16,7 +16,7 @@ fn accepts_the_same_models_as_rumur() {
     let mut disagreements = Vec::new();
     for (row, detail) in expected.lines().zip(details.lines()).skip(1) {
         let columns: Vec<_> = row.split('\t').take(2).chain(detail.split('\t')).collect();
-        let [file, verdict, detail_file, origin, ..] = columns[..] else {
+        let [file, verdict, detail_file, ..] = columns[..] else {
             panic!("row `{row}` has too few columns");
         };
         assert_eq!(file, detail_file);
@@ -32,7 +32,7 @@ fn accepts_the_same_models_as_rumur() {
         ) {
             ("rejected", Ok(_)) => disagreements.push(format!("{file} is accepted")),
             ("rejected", Err(_)) | (_, Ok(_)) => {}
-            (_, Err(error)) if origin != "rumur" && error.message.contains("not supported") => {}
+            (_, Err(error)) if error.message.contains("`CANGETTO` is not supported") => {}
             (_, Err(error)) => disagreements.push(error.report),
         }
     }

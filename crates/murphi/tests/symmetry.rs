@@ -183,3 +183,51 @@ fn never_sees_scalarsets_as_numbers() {
         assert!(parse_model("model.m", text, &[]).is_err(), "{body}");
     }
 }
+
+/// Returns the reasons against a rule with `body` within a `choose` over `net`.
+fn list_multiset_reasons(body: &str) -> Vec<String> {
+    let items = format!(
+        "type Node: union {{ enum {{ Home }}, P }};
+         var net, other: multiset [4] of Node; sharers: multiset [3] of P; node: Node;
+         procedure send(target: Node); var copy: Node; begin
+           assert MultisetCount(i: net, true) < 4; copy := target; MultisetAdd(copy, net); end;
+         choose k: net do alias chosen: net[k] do {} end; end;",
+        create_rule(body)
+    );
+    list_reasons(&items, true)
+}
+
+#[test]
+fn accepts_order_independent_code_on_multisets() {
+    for body in [
+        "for n: Node do send(n); end; MultisetRemove(k, net);",
+        "for p: P do if p != chosen then send(chosen); end; end;",
+        "for p: P do if MultisetCount(i: sharers, sharers[i] = p) > 0 then
+           MultisetRemovePred(i: sharers, p = sharers[i]); send(p); end; end;",
+        "for p: P do if MultisetCount(i: sharers, sharers[i] = p) = 0 then MultisetAdd(p, sharers); end; end;",
+        "if flag then MultisetRemove(k, net); send(Home); else node := chosen; MultisetRemove(k, net); end;",
+        "MultisetRemovePred(i: sharers, sharers[i] != chosen); clear sharers; clear node;",
+    ] {
+        assert_eq!(list_multiset_reasons(body), [""; 0], "{body}");
+    }
+}
+
+#[test]
+fn rejects_code_that_depends_on_the_order_of_a_multiset() {
+    for (body, reason) in [
+        ("for n: Node do node := n; end;", "a loop on `node`"),
+        ("for p: P do if MultisetCount(i: net, true) < 4 then MultisetAdd(p, net); end; end;", "a loop on `net`"),
+        ("for p: P do if a[p] = 0 then assert MultisetCount(i: net, true) < 3; MultisetAdd(p, net);
+          else MultisetAdd(p, net); end; end;", "a loop on `net`"),
+        ("for p: P do MultisetRemovePred(i: net, net[i] = p); send(p); end;", "a loop on `net`"),
+        ("MultisetRemovePred(i: net, MultisetCount(j: net, true) > 1);", "the order of a multiset"),
+        ("MultisetRemovePred(i: net, net[i] = chosen);", "the order of a multiset"),
+        ("flag := MultisetCount(i: sharers, mark_cell(sharers[i])) = 1;", "has a side effect"),
+        ("MultisetRemove(k, net); for p: P do send(p); end; node := chosen;", "has replaced it"),
+        ("net := other; node := net[k];", "has replaced it"),
+        ("while flag do node := chosen; send(Home); MultisetRemovePred(i: net, net[i] = self); end;", "has replaced it"),
+    ] {
+        let reasons = list_multiset_reasons(body);
+        assert!(reasons.first().is_some_and(|it| it.contains(reason)), "{body}: {reasons:?}");
+    }
+}

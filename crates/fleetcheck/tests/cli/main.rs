@@ -35,6 +35,7 @@ mod local_cluster;
 mod log_recovery;
 mod migration_faults;
 mod model_library;
+mod multisets;
 mod mutation;
 mod nested_values;
 mod nightly;

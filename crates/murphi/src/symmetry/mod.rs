@@ -17,6 +17,7 @@ use crate::TypedModel;
 use crate::typed::{FunctionId, TypeId};
 
 pub use layout::describe_scalarsets;
+pub use multisets::PlantedFault;
 pub use strict::make_iteration_strict;
 
 /// The scalarsets that occur in the state and have at least two values.
@@ -49,12 +50,21 @@ impl SymmetryAnalysis {
 /// Analyses the rules and properties of `model`. Liveness properties count only if
 /// `check_liveness` is set.
 pub fn analyze_symmetry(model: &TypedModel, check_liveness: bool) -> SymmetryAnalysis {
+    analyze_with_fault(model, check_liveness, None)
+}
+
+/// [`analyze_symmetry`] with a `fault` that a test plants, to show that it would find it.
+pub fn analyze_with_fault(
+    model: &TypedModel,
+    check_liveness: bool,
+    fault: Option<PlantedFault>,
+) -> SymmetryAnalysis {
     let candidates = layout::list_state_scalarsets(model);
     let mut analysis = SymmetryAnalysis::default();
     if candidates.is_empty() {
         return analysis;
     }
-    let walker = walker::walk_model(model, check_liveness);
+    let walker = walker::walk_model(model, check_liveness, fault);
     analysis.analyzed_functions = walker.visited_functions;
     let mut reasons = walker.reasons;
     let limit = fleetcheck_model::ScalarsetLayout::MAX_VALUE_COUNT;

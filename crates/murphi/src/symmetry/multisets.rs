@@ -18,6 +18,15 @@ const CONTENTS: Value = Value::Constant(0);
 const SIZE: Value = Value::Constant(1);
 const CHOSEN: Value = Value::Constant(2);
 
+/// A way to make these conditions unsound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PlantedFault {
+    /// The element of a `choose` may be used after another has replaced it.
+    IgnoredReuse,
+    /// No count of all elements reads the size, as if it were in a capacity assertion.
+    IgnoredSize,
+}
+
 /// What may have happened to the entry of a `choose` so far.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Phase {
@@ -77,7 +86,9 @@ impl Walker<'_> {
     }
 
     fn check_choice(&mut self, choice: usize) {
-        if self.choices[choice].phase == Phase::Reused {
+        if self.choices[choice].phase == Phase::Reused
+            && self.fault != Some(PlantedFault::IgnoredReuse)
+        {
             let reason = "the element of a `choose` may be used after another has replaced it";
             self.reject_all(self.line, reason);
         }
@@ -187,6 +198,7 @@ impl Walker<'_> {
     pub(super) fn visit_count(&mut self, quantifier: &Quantifier, predicate: &Expression) {
         let multiset = self.bind_source(quantifier);
         if matches!(predicate.kind, ExpressionKind::Constant(_)) {
+            let multiset = multiset.filter(|_| self.fault != Some(PlantedFault::IgnoredSize));
             return self.record_part(&multiset, &[SIZE], Operation::Read);
         }
         if let Some(key) = self.match_key(quantifier, predicate) {

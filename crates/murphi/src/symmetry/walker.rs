@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::access::{Access, Location, Operation, Serial, Value};
-use super::multisets::Choice;
+use super::multisets::{Choice, PlantedFault};
 use crate::TypedModel;
 use crate::typed::{
     Alias, Call, Domain, FunctionId, Header, Property, Quantifier, Span, TypeId, VariableId,
@@ -42,6 +42,7 @@ pub(super) struct Walker<'model> {
     pub choices: Vec<Choice>,
     /// The current line, for reasons that no iteration gives.
     pub line: u32,
+    pub fault: Option<PlantedFault>,
     pub next_serial: Serial,
     /// The active calls and their frames, outermost first.
     calls: Vec<(FunctionId, Serial)>,
@@ -54,7 +55,11 @@ pub(super) struct Walker<'model> {
 }
 
 /// Visits every rule and every checked property of `model`.
-pub(super) fn walk_model(model: &TypedModel, check_liveness: bool) -> Walker<'_> {
+pub(super) fn walk_model(
+    model: &TypedModel,
+    check_liveness: bool,
+    fault: Option<PlantedFault>,
+) -> Walker<'_> {
     let mut walker = Walker {
         model,
         bindings: HashMap::new(),
@@ -62,6 +67,7 @@ pub(super) fn walk_model(model: &TypedModel, check_liveness: bool) -> Walker<'_>
         iterations: Vec::new(),
         choices: Vec::new(),
         line: 0,
+        fault,
         next_serial: 1,
         calls: Vec::new(),
         call_count: 0,

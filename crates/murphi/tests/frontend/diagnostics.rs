@@ -44,12 +44,26 @@ fn reports_syntax_errors() {
 }
 
 #[test]
-fn reports_unsupported_features() {
+fn reports_invalid_unions_and_multisets() {
     let reports = render_reports(&[
-        "type U: union { P, E };",
-        "type M: MultiSet [3] of E;",
-        "invariant forall i: P; j: P do a[i] = a[j] end",
-        "rule begin x := UNDEFINED end",
+        "type U: union { P, 0..1 };",
+        "type U: union { P, E, P };",
+        "type L: scalarset(65535); U: union { L, E };",
+        "var u: union { P, enum { C } }; invariant u = A",
+        "var u: union { P, E }; invariant IsMember(u, u)",
+        "invariant IsMember(p, E)",
+        "invariant x = UNDEFINED",
+        "type M: MultiSet [0] of E;",
+        "type M: MultiSet [2] of record m: MultiSet [2] of E end;",
+        "var m: multiset [2] of E; invariant m = m",
+        "var m: multiset [2] of E; invariant m[0] = A",
+        "var m, n: multiset [2] of E; invariant MultisetCount(i: m, n[i] = A) = 0",
+        "var m: multiset [2] of E; choose i: m do rule x := i end end",
+        "var m: multiset [2] of E; choose i: m do invariant m[i] = A end",
+        "var m: multiset [2] of E; choose i: m do fair rule x := 0 end end",
+        "var m: multiset [2] of E; rule MultisetAdd(A) end",
+        "var m: multiset [2] of E; rule MultisetDelete(A, m) end",
+        "function f(): boolean; begin x := 0; return b end; rule 1 \"a\" f() ==> end; rule end",
     ]);
     insta::assert_snapshot!(reports);
 }

@@ -1,4 +1,4 @@
-//! The product against Rumur's recorded results on public models.
+//! The product against Rumur's recorded results on public models, and those that their authors state.
 
 use std::collections::HashMap;
 use std::path::Path;
@@ -104,6 +104,33 @@ fn compare_model(corpus: &Path, row: &Row) -> Vec<String> {
         .into_iter()
         .filter_map(describe_problem)
         .collect()
+}
+
+/// These figures are in the comments of the models. Where only orbits are given, an unreduced search takes long.
+#[test]
+#[ignore = "needs FLEETCHECK_SHARED"]
+fn published_counts_of_models_with_unions_agree() {
+    let corpus = Path::new(&std::env::var_os("FLEETCHECK_SHARED").unwrap()).join("corpus");
+    let rows = read_table(&corpus.join("expected.tsv")).into_iter();
+    let rows = Vec::from_iter(rows.zip(read_table(&corpus.join("details.tsv"))).filter(
+        |(row, details)| details["note"].contains("uses union") && row["symmetric_states"] != "-",
+    ));
+    assert!(!rows.is_empty());
+    for (row, _) in rows {
+        let options = RunOptions {
+            symmetry: Some(true),
+            ..create_plain_options()
+        };
+        let bytes = std::fs::read(corpus.join(&row["file"])).unwrap();
+        let result = run_product(&String::from_utf8_lossy(&bytes), &options).unwrap();
+        assert_eq!(
+            result.states.to_string(),
+            row["symmetric_states"],
+            "{row:?}"
+        );
+        let concrete_count = result.concrete_states.unwrap().to_string();
+        assert!(["-", &concrete_count].contains(&&*row["states"]), "{row:?}");
+    }
 }
 
 #[test]

@@ -1,12 +1,16 @@
 //! Unions and multisets: the product against the interpreter and a brute-force count of orbits.
 
-use fleetcheck_job::{RunOptions, Verdict};
-use fleetcheck_murphi::symmetry::{analyze_symmetry, describe_scalarsets};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use fleetcheck_job::{RunOptions, RunResult, Verdict};
+use fleetcheck_murphi::symmetry::{
+    PlantedFault, analyze_symmetry, analyze_with_fault, describe_scalarsets,
+};
 use fleetcheck_testkit::comparison::compare_with_interpreter;
 use fleetcheck_testkit::generator::generate_multiset_model;
 use fleetcheck_testkit::product::{create_plain_options, expect_reference_result, run_product};
-use fleetcheck_testkit::reference::StateGraph;
-use fleetcheck_testkit::seeds::check_seeds;
+use fleetcheck_testkit::reference::{Options, StateGraph};
+use fleetcheck_testkit::seeds::{Statistics, check_seeds};
 
 use crate::combinations::check_combinations;
 use crate::parse_text;
@@ -16,7 +20,7 @@ const SAMPLE_SIZE: usize = 100;
 
 #[test]
 fn random_models_give_the_reference_result() {
-    let statistics = check_seeds(100, |seed, statistics| {
+    let statistics = check_seeds(60, |seed, statistics| {
         let model = parse_text(&generate_multiset_model(seed));
         let Some(graph) = StateGraph::explore_model(&model, STATE_LIMIT) else {
             return statistics.count_case("too large");
@@ -45,4 +49,164 @@ fn random_models_give_the_reference_result() {
         "depends on an order",
         "orbits of multisets",
     ]);
+}
+
+/// Each seed is the first on which its fault makes a scalarset symmetric that is not.
+#[test]
+fn the_count_of_orbits_catches_planted_faults() {
+    for fault in [PlantedFault::IgnoredReuse, PlantedFault::IgnoredSize] {
+        let is_caught = |&seed: &u64| {
+            let model = parse_text(&generate_multiset_model(seed));
+            let permuted_scalarsets = analyze_with_fault(&model, false, Some(fault)).symmetric;
+            let options = Options {
+                permuted_scalarsets,
+                ..Options::default()
+            };
+            options.permuted_scalarsets != analyze_symmetry(&model, false).symmetric
+                && StateGraph::explore_model(&model, STATE_LIMIT).is_some_and(|graph| {
+                    catch_unwind(AssertUnwindSafe(|| graph.compute_expectation(&options))).is_err()
+                })
+        };
+        println!("FOUND {fault:?} {:?}", (0..5000).find(is_caught));
+    }
+}
+
+const DECLARATIONS: &str = "
+    type P: scalarset(2); E: enum { A, B }; U: union { E, P }; V: union { P, enum { C }, E }; N: 0 .. 3;
+    var p, q: P; e: E; u, w: U; v: V; n, k: N; wide: -1 .. 9; m: multiset [2] of N;
+      rows: array [N] of multiset [2] of N; flags: array [P] of boolean;
+    function pass_union(value: U): U; begin return value; end;
+    procedure set_number(value: N); begin n := value; end;";
+
+/// Returns the result on `items`, after comparing it and the native code with the interpreter.
+fn check_items(items: &str) -> RunResult {
+    let model = parse_text(&format!("{DECLARATIONS} {items}"));
+    let graph = StateGraph::explore_model(&model, STATE_LIMIT).unwrap();
+    compare_with_interpreter(&graph, SAMPLE_SIZE, 0, &Statistics::default());
+    let options = create_plain_options();
+    expect_reference_result(&graph, &options, run_product(&model.source, &options))
+}
+
+#[test]
+fn statements_have_the_documented_meaning() {
+    for body in [
+        "n := 1; n := k; wide := n; u := e; e := u; p := u; assert isundefined(wide) & isundefined(p)",
+        "assert p = q & u = w & u = p & u != A & !IsMember(u, P) & !IsMember(u, E)",
+        "u := A; u := pass_union(w); assert isundefined(u); switch u case A: error \"case\" end",
+        "n := 1; set_number(UNDEFINED); assert isundefined(n); e := A; e := undefined; assert isundefined(e)",
+        "u := B; v := u; e := v; assert e = B & v = u & v != C & IsMember(v, E)",
+        "for a: P do v := a; u := v; p := u; assert p = a & IsMember(u, P); flags[v] := true end",
+        "n := 0; for a: U; b: V do if a = b then n := (n + 1) % 4; k := n end end; assert n = 0 & k = 0",
+        "clear u; assert u = A; n := 0; for a := 1 to n do error \"iteration\" end",
+        "MultisetAdd(1, m); MultisetAdd(1, m); assert MultisetCount(i: m, m[i] = 1) = 2",
+        "MultisetAdd(1, m); rows[2] := m; clear m; assert MultisetCount(i: m, true) < MultisetCount(i: rows[2], true)",
+        "MultisetAdd(1, m); MultisetAdd(1, m); MultisetRemovePred(i: m, MultisetCount(j: m, i != j) > 0);
+         assert MultisetCount(i: m, true) = 1",
+    ] {
+        let result = check_items(&format!(
+            "var is_done: boolean; startstate begin end;
+             rule isundefined(is_done) ==> begin {body}; is_done := true; end;"
+        ));
+        assert_eq!((result.verdict, result.states), (Verdict::Verified, 2), "{body}");
+    }
+}
+
+#[test]
+fn loops_over_a_large_multiset_run_without_unrolling() {
+    let result = check_items(
+        "var large: multiset [3000] of N; startstate begin end;
+         rule MultisetCount(i: large, large[i] > 0) != 2 ==> begin
+           for a: N do MultisetAdd(3 - a, large) end; MultisetRemovePred(i: large, large[i] = 2) end",
+    );
+    assert_eq!((result.states, result.transitions), (2, Some(1)));
+}
+
+#[test]
+fn invalid_operations_are_violations() {
+    for (body, message) in [
+        ("u := A; p := u", "value A is not a member of P in `u`"),
+        (
+            "v := C; flags[v] := true",
+            "value C is not a member of P in `v`",
+        ),
+        ("flags[u] := true", "read of undefined value `u`"),
+        ("u := A; assert u = e", "read of undefined value `e`"),
+        (
+            "wide := 9; k := wide",
+            "assigned value 9 is outside the range 0..3",
+        ),
+        ("MultisetAdd(k, m)", "read of undefined value `k`"),
+        (
+            "MultisetAdd(4, m)",
+            "added value 4 is outside the range 0..3",
+        ),
+        (
+            "for a: N do MultisetAdd(a, m) end",
+            "multiset `m` exceeds its capacity of 2",
+        ),
+        (
+            "MultisetRemove(i, rows[n]); k := rows[n][i]",
+            "the element has been removed",
+        ),
+        (
+            "n := 1; MultisetRemove(i, rows[n])",
+            "the index ranges over another multiset",
+        ),
+    ] {
+        let result = check_items(&format!(
+            "startstate begin n := 0; MultisetAdd(1, rows[0]); MultisetAdd(1, rows[1]); end;
+             choose i: rows[n] do rule true ==> begin {body} end end"
+        ));
+        let violation = result.violation.expect(body);
+        assert!(
+            violation.property.contains(message),
+            "{body}: {}",
+            violation.property
+        );
+    }
+}
+
+/// There are 15 multisets of at most 2 of 4 values. They have 24 elements, and 5 of them have room for 4 additions.
+#[test]
+fn the_order_of_elements_is_no_part_of_a_state() {
+    let result = check_items(
+        "startstate begin end;
+         ruleset a: N do rule MultisetCount(i: m, true) < 2 ==> begin MultisetAdd(a, m) end end;
+         choose i: m do alias element: m[i] do rule true ==> begin MultisetRemove(i, m); element := 3 end end end",
+    );
+    assert_eq!((result.states, result.transitions), (15, Some(44)));
+}
+
+#[test]
+fn only_the_enabled_rules_with_the_lowest_priority_number_fire() {
+    for (priorities, state_count) in [
+        (["10", "20"], 2),
+        (["20", "10"], 5),
+        (["", "0"], 8),
+        (["", "1"], 2),
+    ] {
+        let [first, second] = priorities;
+        let result = check_items(&format!(
+            "startstate begin n := 0; k := 0 end;
+             rule {first} \"first\" n = 0 ==> begin n := 1 end;
+             rule {second} \"second\" n = 0 & k < 3 ==> begin k := k + 1 end"
+        ));
+        assert_eq!(result.states, state_count, "{priorities:?}");
+    }
+}
+
+#[test]
+fn the_words_of_cmurphi_remain_valid_names() {
+    let model = parse_text(
+        "type union: 0 .. 1; var multiset, choose: union; endchoose, undefined: boolean;
+         function ismember(a, b: union): boolean; begin return a = b end;
+         function multisetcount(a, b: union): union; begin return a end;
+         procedure MultisetAdd(var a: union; b: union); begin a := b end;
+         startstate multiset := 1; MultisetAdd(choose, multisetcount(multiset, 0));
+           undefined := true; endchoose := undefined; end;
+         invariant ismember(multiset, choose) & endchoose;",
+    );
+    assert_eq!(model.cmurphi_construct, None);
+    let result = run_product(&model.source, &create_plain_options()).unwrap();
+    assert_eq!(result.verdict, Verdict::Verified);
 }

@@ -1,0 +1,68 @@
+# Unions and multisets
+
+## Problem
+
+Many public Murphi models are written for CMurphi and use its `union` and `multiset` types, which Rumur
+lacks. A multiset has no order, and a permutation of a scalarset changes the order of its elements, so
+counts under symmetry are exact only if both are handled together.
+
+## What CMurphi does
+
+Its manual leaves much open, so about 60 probe models were run through CMurphi 5.4.9.
+
+- An assignment copies an undefined scalar. For scalarsets and unions, undefined is an ordinary value in `=`,
+  `switch`, `ismember`, `?:` and `return`. An undefined enum or integer fails there.
+- Whether an undefined union equals an undefined scalarset depends on the compiler's `-b` option. Without it they are
+  equal, which is the meaning here.
+- A union value of the wrong member is assigned without an error. Here it is a violation.
+- `MultisetRemovePred` removes as it goes, and `MultisetAdd` fills the first free entry.
+- `choose` has one instance per occupied entry, also for equal elements.
+- A rule's number is a real priority: only the enabled rules with the lowest number fire. The default is 0.
+
+Rumur's tests require the strict treatment of undefined values, and the public models require the lenient one. An
+option would have to be repeated in every command and schedule. So a union or multiset type selects the lenient
+one, which no model that was valid before can have. `UNDEFINED` and the other small constructs do not select it, so that
+a slip in a Rumur model removes no check.
+
+## Representation
+
+| Type | Option | Result |
+|---|---|---|
+| Union | A record with one field per member | Needs no change to the canonicalizer, but makes a scalar an aggregate in every index, loop and parameter |
+| | One scalar that numbers the members' values consecutively | Chosen. An array or ruleset over it needs nothing new; a field that holds it needs a table from codes to permuted values |
+| Multiset | A counter per possible element | No order, but exponential in the fields of a message |
+| | Entries that stay sorted at every operation | Moves the element that a `choose` index or an alias denotes |
+| | Entries with a flag, sorted once at the end of a step | Chosen |
+
+The sort is one IR function per multiset type, called for each multiset in the write footprint of a rule. So native code, sets,
+both partial-order reductions and liveness see an ordinary program. Only the first row of each type was rejected on
+paper; none of the others was built.
+
+An index variable is no value. It selects an element of the multiset over which it ranges, which is checked by address at run time,
+so aliases of the multiset work and `m2[i]` cannot reveal a position.
+
+## Symmetry
+
+The image of a state under a permutation renames the values in each entry, moves the multiset with the arrays around it, and sorts it
+again. That is a group action on normalized states, so the general canonicalizer applies unchanged. It only needs signatures that no permutation
+changes: each entry is hashed as a whole, and the hashes are added. The digest gives all entries of a multiset the same keys.
+The sorting and linear canonicalizers are not used with unions or such multisets. Burnside's lemma in the space of sets would need
+the equality of two multisets as a term, so sets refuse a multiset whose elements hold permuted values.
+
+**Soundness.** The result of a step must not depend on the order of the entries, nor on the order of a loop over a scalarset.
+
+1. `MultisetCount` evaluates every element, so its value and whether it fails depend on no order, unless the predicate has a side effect.
+2. `MultisetRemovePred` is a loop whose iterations must commute, by the test for loops over scalarsets.
+3. Between iterations of any loop, a multiset is a map from values to counts, plus a size. Additions increase both, so they commute,
+   and an overflow occurs in every order or in none. A count or removal whose predicate is `m[i] = p`, for the loop variable `p`,
+   touches only the count of `p`. A removal decreases the size, and therefore conflicts with an addition.
+4. `assert MultisetCount(i: m, true) < capacity` before an addition to `m` reads the size, but fails only if the addition would. It is ignored if only
+   call-free assignments to other locals lie between them.
+5. After a removal and an addition, or an assignment of the whole multiset, the entry of a `choose` holds an element that
+   depends on the order. A small data-flow analysis follows that through branches and loops, and any later use turns symmetry off.
+
+Without 3 and 4, every loop that sends invalidations would turn symmetry off.
+
+## Evidence
+
+EVIDENCE

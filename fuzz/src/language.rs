@@ -1,7 +1,9 @@
 //! Models and schedule files.
 
 use fleetcheck_engine::DeadlockMode;
-use fleetcheck_job::{JobError, ReplayLimits, RunOptions, RunSpec, Schedule, replay_schedule};
+use fleetcheck_job::{
+    DoubtName, JobError, ReplayLimits, RunOptions, RunSpec, Schedule, replay_schedule,
+};
 use fleetcheck_murphi::symmetry::analyze_symmetry;
 use fleetcheck_murphi::{LowerOptions, ModelError, lower_model, outline_model, parse_model};
 use fleetcheck_testkit::comparison::compare_with_interpreter;
@@ -88,6 +90,7 @@ fn create_options(max_depth: Option<u32>) -> RunOptions {
     RunOptions {
         max_depth,
         thread_count: Some(1),
+        allow: [DoubtName::MultisetOrder].into(),
         ..RunOptions::default()
     }
 }

@@ -35,8 +35,8 @@ a slip in a Rumur model removes no check.
 | | Entries with a flag, sorted once at the end of a step | Chosen |
 
 The sort is one IR function per multiset type, called for each multiset in the write footprint of a rule. So native code, sets,
-both partial-order reductions and liveness see an ordinary program. Only the first row of each type was rejected on
-paper; none of the others was built.
+both partial-order reductions and liveness see an ordinary program. The other options were rejected on
+paper, and not built.
 
 An index variable is no value. It selects an element of the multiset over which it ranges, which is checked by address at run time,
 so aliases of the multiset work and `m2[i]` cannot reveal a position.
@@ -61,7 +61,8 @@ the equality of two multisets as a term, so sets refuse a multiset whose element
 5. After a removal and an addition, or an assignment of the whole multiset, the entry of a `choose` holds an element that
    depends on the order. A small data-flow analysis follows that through branches and loops, and any later use turns symmetry off.
 
-Without 3 and 4, every loop that sends invalidations would turn symmetry off.
+If 1, 2 or 5 fails, even a search without symmetry covers only one order, so that is the doubt `multiset-order`. The first version only
+turned symmetry off, and said nothing about a model without scalarsets. Without 3 and 4, every loop that sends invalidations would turn symmetry off.
 
 ## Evidence
 

@@ -38,6 +38,7 @@ pub enum DoubtName {
     PartialObject,
     EarlyExit,
     Possibility,
+    MultisetOrder,
 }
 
 impl DoubtName {
@@ -55,6 +56,7 @@ impl DoubtName {
             Self::MissingKey => "an EXCEPT outside the domain is meant to change nothing",
             Self::EarlyExit => "the states that TLCSet(\"exit\") has left unexplored do not matter",
             Self::Possibility => "the predicates of _POSSIBLE are possible",
+            Self::MultisetOrder => "the order of the elements of a multiset does not matter",
             Self::PartialObject => "an object of the log omits keys on purpose",
             Self::UnchangedConflict => {
                 "an UNCHANGED of a changed variable is meant to exclude the step"

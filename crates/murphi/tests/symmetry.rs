@@ -220,8 +220,8 @@ fn rejects_code_that_depends_on_the_order_of_a_multiset() {
         ("for p: P do if a[p] = 0 then assert MultisetCount(i: net, true) < 3; MultisetAdd(p, net);
           else MultisetAdd(p, net); end; end;", "a loop on `net`"),
         ("for p: P do MultisetRemovePred(i: net, net[i] = p); send(p); end;", "a loop on `net`"),
-        ("MultisetRemovePred(i: net, MultisetCount(j: net, true) > 1);", "the order of a multiset"),
-        ("MultisetRemovePred(i: net, net[i] = chosen);", "the order of a multiset"),
+        ("MultisetRemovePred(i: net, MultisetCount(j: net, true) > 1);", "a loop on `net`"),
+        ("MultisetRemovePred(i: net, net[i] = chosen);", "a loop on `net`"),
         ("flag := MultisetCount(i: sharers, mark_cell(sharers[i])) = 1;", "has a side effect"),
         ("MultisetRemove(k, net); for p: P do send(p); end; node := chosen;", "has replaced it"),
         ("net := other; node := net[k];", "has replaced it"),

@@ -5,8 +5,8 @@ use fleetcheck_engine::{
     run_alone,
 };
 use fleetcheck_job::{
-    Job, JobError, PartialOrderReduction, PropertyKind, RunOptions, RunResult, RunSpec, Verdict,
-    Violation, prepare,
+    DoubtName, Job, JobError, PartialOrderReduction, PropertyKind, RunOptions, RunResult, RunSpec,
+    Verdict, Violation, prepare,
 };
 use fleetcheck_murphi::symmetry::{analyze_symmetry, format_scalarset};
 
@@ -26,6 +26,8 @@ pub fn create_plain_options() -> RunOptions {
         symmetry: Some(false),
         deadlock: Some(DeadlockMode::Off),
         thread_count: Some(1),
+        // The reference checker takes the elements in the same order.
+        allow: [DoubtName::MultisetOrder].into(),
         ..RunOptions::default()
     }
 }

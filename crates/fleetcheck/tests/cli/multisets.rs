@@ -96,6 +96,16 @@ fn diff_names_a_changed_member_of_a_union() {
 }
 
 #[test]
+fn a_step_that_observes_the_order_is_a_doubt() {
+    let rule = "rule begin MultisetRemovePred(i: bag, MultisetCount(j: bag, true) = 2); end;";
+    let sandbox = Sandbox::new(format!("{BAG}{rule}"));
+    let refusal = sandbox.run_command("check model.m", 2);
+    assert_contains(&refusal.stderr, "model.m:8: the order of the elements");
+    let output = sandbox.run_command("check model.m --allow multiset-order", 0);
+    assert_contains(output.get_first_line(), "Verified, assuming that the order");
+}
+
+#[test]
 fn export_names_the_construct_that_rumur_lacks() {
     for (model, construct) in [
         (LOCK, "line 8: cannot export a union type"),

@@ -18,7 +18,8 @@ use fleetcheck_model::{CancellationToken, DeadlockMode};
 
 use crate::outline::ScopeTexts;
 use crate::symmetry::{
-    analyze_symmetry, describe_scalarsets, format_scalarset, make_iteration_strict,
+    analyze_symmetry, describe_scalarsets, format_scalarset, list_order_dependencies,
+    make_iteration_strict,
 };
 use crate::typed::{Header, Property, Rule, RulesetParameter, Span, StatementKind};
 use crate::{LowerOptions, ModelError, TypedModel, lower_model, outline_model, parse_model};
@@ -164,8 +165,14 @@ fn create_outline(model: &TypedModel, variables: Vec<String>) -> Outline {
             message,
         )
     });
+    let order_doubts = list_order_dependencies(model)
+        .into_iter()
+        .map(|(line, reason)| {
+            let message = format!("the order of the elements of a multiset may matter: {reason}");
+            Doubt::new(DoubtName::MultisetOrder, &model.file_name, line, message)
+        });
     Outline {
-        doubts: doubts.collect(),
+        doubts: doubts.chain(order_doubts).collect(),
         warnings: Vec::new(),
         notation: Notation::Murphi,
         variables,

@@ -83,6 +83,20 @@ pub fn analyze_with_fault(
     analysis
 }
 
+/// Lists the lines at which the behaviour of `model` may depend on the order of the elements of a
+/// multiset, each with the reason.
+pub fn list_order_dependencies(model: &TypedModel) -> BTreeMap<u32, String> {
+    if !model.types.0.iter().any(|it| it.has_multiset) {
+        return BTreeMap::new();
+    }
+    let mut walker = walker::walk_model(model, true, None);
+    model
+        .start_states
+        .iter()
+        .for_each(|it| walker.visit_rule(it));
+    walker.order_reasons
+}
+
 /// Returns the name of `scalarset` for use in messages.
 pub fn format_scalarset(model: &TypedModel, scalarset: TypeId) -> String {
     let name = model.types[scalarset].name.clone();

@@ -6,7 +6,6 @@
 //! additions commute, and so do operations on distinct values of a loop variable.
 
 use super::access::{Location, Operation, Value};
-use super::expressions::has_side_effect;
 use super::walker::{Walker, WalkerBinding};
 use crate::TypedModel;
 use crate::typed::{
@@ -90,7 +89,7 @@ impl Walker<'_> {
             && self.fault != Some(PlantedFault::IgnoredReuse)
         {
             let reason = "the element of a `choose` may be used after another has replaced it";
-            self.reject_all(self.line, reason);
+            self.reject_order(self.line, reason);
         }
     }
 
@@ -207,8 +206,10 @@ impl Walker<'_> {
         self.record_part(&multiset, &[CONTENTS], Operation::Read);
         let visit_body = |walker: &mut Self| _ = walker.visit_expression(predicate);
         self.visit_iteration(quantifier, visit_body, |iteration, accesses| {
-            has_side_effect(iteration, accesses)
-                .then(|| "`MultisetCount` has a side effect".to_owned())
+            (accesses
+                .iter()
+                .any(|access| access.is_shared_write(iteration.serial)))
+            .then(|| "a `MultisetCount` has a side effect".to_owned())
         });
     }
 

@@ -6,7 +6,7 @@ use super::access::{Access, Location, Operation, Serial, Value};
 use super::multisets::{Choice, PlantedFault};
 use crate::TypedModel;
 use crate::typed::{
-    Alias, Call, Domain, FunctionId, Header, Property, Quantifier, Span, TypeId, VariableId,
+    Alias, Call, Domain, FunctionId, Header, Property, Quantifier, Rule, Span, TypeId, VariableId,
     VariableKind,
 };
 
@@ -52,6 +52,8 @@ pub(super) struct Walker<'model> {
     pub visited_functions: BTreeSet<FunctionId>,
     /// A reason for each scalarset whose permutations may change the behaviour of the model.
     pub reasons: BTreeMap<TypeId, String>,
+    /// By line, a reason why the behaviour may depend on the order of the entries of a multiset.
+    pub order_reasons: BTreeMap<u32, String>,
 }
 
 /// Visits every rule and every checked property of `model`.
@@ -74,6 +76,7 @@ pub(super) fn walk_model(
         is_in_covering_terminal: false,
         visited_functions: BTreeSet::new(),
         reasons: BTreeMap::new(),
+        order_reasons: BTreeMap::new(),
     };
     if let Some(span) = model.scalarset_conversion {
         walker.reject_all(
@@ -81,13 +84,7 @@ pub(super) fn walk_model(
             "a value of one scalarset is used as a value of another",
         );
     }
-    for rule in &model.rules {
-        walker.bind_header(&rule.header);
-        if let Some(guard) = &rule.guard {
-            walker.visit_expression(guard);
-        }
-        walker.visit_statements(&rule.body);
-    }
+    model.rules.iter().for_each(|rule| walker.visit_rule(rule));
     let covers = model.cover_properties.iter().map(|(_, property)| property);
     for property in model
         .invariants
@@ -127,15 +124,11 @@ pub(super) fn walk_model(
 }
 
 impl Walker<'_> {
-    /// Records `reason` for the scalarsets that are members of `type_id`. The order within a multiset
-    /// can depend on that of any loop, so a multiset stands for all scalarsets.
+    /// Records `reason` for the scalarsets that are members of `type_id`, or for the order of a multiset.
     pub fn reject_scalarset(&mut self, type_id: TypeId, line: u32, reason: &str) {
         let types = &self.model.types;
         if types.is_multiset(type_id) {
-            return self.reject_all(
-                line,
-                &format!("the order of a multiset may matter: {reason}"),
-            );
+            return self.reject_order(line, reason);
         }
         for (member, _) in types.list_members(type_id) {
             if types.is_scalarset(member) {
@@ -255,7 +248,7 @@ impl Walker<'_> {
         }
         self.call_count += 1;
         if self.call_count > MAX_CALL_COUNT {
-            return self.reject_all(span.line, "the model makes too many calls to analyse");
+            return self.reject_order(span.line, "the model makes too many calls to analyse");
         }
         if function.is_recursive {
             // The one visit of the body also stands for the recursive calls, with any argument.
@@ -281,13 +274,19 @@ impl Walker<'_> {
         let model = self.model;
         let mut parameters = model.functions[call.function].parameters.iter();
         if parameters.any(|&id| model.variables[id].kind == VariableKind::ReferenceParameter) {
-            self.reject_all(span.line, "recursion with a var parameter is not analysed");
+            self.reject_order(span.line, "recursion with a var parameter is not analysed");
         }
         let frame = self.calls.last().map_or(0, |call| call.1);
         self.reject_iterations(frame, "an iteration over it makes a recursive call");
     }
 
-    pub fn reject_all(&mut self, line: u32, reason: &str) {
+    /// Records that the order of a multiset may matter, which makes every scalarset asymmetric.
+    pub fn reject_order(&mut self, line: u32, reason: &str) {
+        (self.order_reasons.entry(line)).or_insert_with(|| reason.to_owned());
+        self.reject_all(line, reason);
+    }
+
+    fn reject_all(&mut self, line: u32, reason: &str) {
         let types = &self.model.types;
         for type_id in (0..types.0.len())
             .map(TypeId)
@@ -302,6 +301,14 @@ impl Walker<'_> {
             let type_id = self.model.variables[parameter.variable].type_id;
             self.reject_scalarset(type_id, header.span.line, reason);
         }
+    }
+
+    pub fn visit_rule(&mut self, rule: &Rule) {
+        self.bind_header(&rule.header);
+        if let Some(guard) = &rule.guard {
+            self.visit_expression(guard);
+        }
+        self.visit_statements(&rule.body);
     }
 
     fn visit_property(&mut self, property: &Property) {

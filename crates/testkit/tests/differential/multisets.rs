@@ -3,20 +3,52 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use fleetcheck_job::{RunOptions, RunResult, Verdict};
+use fleetcheck_murphi::interpreter::{Effect, Slot};
 use fleetcheck_murphi::symmetry::{
     PlantedFault, analyze_symmetry, analyze_with_fault, describe_scalarsets,
+    list_order_dependencies,
 };
 use fleetcheck_testkit::comparison::compare_with_interpreter;
 use fleetcheck_testkit::generator::generate_multiset_model;
 use fleetcheck_testkit::product::{create_plain_options, expect_reference_result, run_product};
 use fleetcheck_testkit::reference::{Options, StateGraph};
+use fleetcheck_testkit::rumur::{DeadlockMode, run_rumur};
 use fleetcheck_testkit::seeds::{Statistics, check_seeds};
+use itertools::Itertools;
 
 use crate::combinations::check_combinations;
 use crate::parse_text;
 
 const STATE_LIMIT: usize = 3_000;
 const SAMPLE_SIZE: usize = 100;
+
+/// Asserts that no rule has other effects if the entries of each multiset are reversed.
+fn check_order_independence(graph: &StateGraph) {
+    let interpreter = &graph.interpreter;
+    let list_effects =
+        |state: &[Slot]| {
+            let effects = interpreter.rules.iter().map(|rule| {
+                match interpreter.fire_rule(rule, state).effect {
+                    Effect::Fired(successor) => (rule.index, Ok(successor)),
+                    effect => (rule.index, Err(effect == Effect::Disabled)),
+                }
+            });
+            effects.sorted().collect_vec()
+        };
+    for state in graph
+        .states
+        .iter()
+        .step_by(1 + graph.states.len() / SAMPLE_SIZE)
+    {
+        let mut reversed = state.clone();
+        for (offset, entries) in interpreter.model.list_state_multisets() {
+            let slots = &mut reversed[offset..][..entries.count_scalars()];
+            slots.reverse();
+            slots.chunks_mut(entries.length).for_each(<[_]>::reverse);
+        }
+        assert_eq!(list_effects(&reversed), list_effects(state));
+    }
+}
 
 #[test]
 fn random_models_give_the_reference_result() {
@@ -26,6 +58,10 @@ fn random_models_give_the_reference_result() {
             return statistics.count_case("too large");
         };
         compare_with_interpreter(&graph, SAMPLE_SIZE, seed, statistics);
+        if list_order_dependencies(&model).is_empty() {
+            check_order_independence(&graph);
+            statistics.count_case("order independent");
+        }
         let options = RunOptions {
             symmetry: None,
             ..create_plain_options()
@@ -46,6 +82,7 @@ fn random_models_give_the_reference_result() {
     statistics.assert_cases_occur(&[
         "fired",
         "failed",
+        "order independent",
         "depends on an order",
         "orbits of multisets",
     ]);
@@ -54,20 +91,20 @@ fn random_models_give_the_reference_result() {
 /// Each seed is the first on which its fault makes a scalarset symmetric that is not.
 #[test]
 fn the_count_of_orbits_catches_planted_faults() {
-    for fault in [PlantedFault::IgnoredReuse, PlantedFault::IgnoredSize] {
-        let is_caught = |&seed: &u64| {
-            let model = parse_text(&generate_multiset_model(seed));
-            let permuted_scalarsets = analyze_with_fault(&model, false, Some(fault)).symmetric;
+    for (fault, seed) in [
+        (PlantedFault::IgnoredReuse, 2170),
+        (PlantedFault::IgnoredSize, 524),
+    ] {
+        let model = parse_text(&generate_multiset_model(seed));
+        let graph = StateGraph::explore_model(&model, STATE_LIMIT).unwrap();
+        let is_refuted = |fault| {
             let options = Options {
-                permuted_scalarsets,
+                permuted_scalarsets: analyze_with_fault(&model, false, fault).symmetric,
                 ..Options::default()
             };
-            options.permuted_scalarsets != analyze_symmetry(&model, false).symmetric
-                && StateGraph::explore_model(&model, STATE_LIMIT).is_some_and(|graph| {
-                    catch_unwind(AssertUnwindSafe(|| graph.compute_expectation(&options))).is_err()
-                })
+            catch_unwind(AssertUnwindSafe(|| graph.compute_expectation(&options))).is_err()
         };
-        println!("FOUND {fault:?} {:?}", (0..5000).find(is_caught));
+        assert!(is_refuted(Some(fault)) && !is_refuted(None), "{fault:?}");
     }
 }
 
@@ -209,4 +246,46 @@ fn the_words_of_cmurphi_remain_valid_names() {
     assert_eq!(model.cmurphi_construct, None);
     let result = run_product(&model.source, &create_plain_options()).unwrap();
     assert_eq!(result.verdict, Verdict::Verified);
+}
+
+/// The encoding has a counter for each possible message, and a pair of variables for the union.
+#[test]
+fn rumur_counts_the_same_states_in_an_encoding() {
+    let model = "type P: scalarset(3); Node: union { enum { Home }, P }; Bit: 0 .. 1;
+          Message: record target: P; bit: Bit; end;
+        var net: multiset [4] of Message; owner: Node; bits: array [P] of Bit;
+        startstate owner := Home; clear bits; end;
+        ruleset p: P do rule owner != p & MultisetCount(i: net, true) < 4 ==> var message: Message; begin
+          message.target := p; message.bit := bits[p]; bits[p] := 1 - bits[p]; MultisetAdd(message, net); end; end;
+        choose i: net do rule net[i].bit = 1 ==> begin owner := net[i].target; MultisetRemove(i, net); end; end;
+        rule IsMember(owner, P) ==> begin MultisetRemovePred(i: net, net[i].target = owner); owner := Home; end;";
+    let encoding = "type P: scalarset(3); Bit: 0 .. 1;
+        var net: array [P] of array [Bit] of 0 .. 4; size: 0 .. 4; is_home: boolean; owner: P; bits: array [P] of Bit;
+        startstate clear net; size := 0; is_home := true; clear bits; end;
+        ruleset p: P do rule (is_home | owner != p) & size < 4 ==> begin
+          net[p][bits[p]] := net[p][bits[p]] + 1; size := size + 1; bits[p] := 1 - bits[p]; end; end;
+        ruleset p: P; copy: 1 .. 4 do rule net[p][1] >= copy ==> begin
+          is_home := false; owner := p; net[p][1] := net[p][1] - 1; size := size - 1; end; end;
+        rule !is_home ==> begin
+          size := size - net[owner][0] - net[owner][1]; clear net[owner]; is_home := true; undefine owner; end;";
+    let [actual, encoded] = [model, encoding].map(|text| {
+        [false, true].map(|symmetry| {
+            let options = RunOptions {
+                symmetry: Some(symmetry),
+                ..create_plain_options()
+            };
+            let result = run_product(text, &options).unwrap();
+            (result.states, result.transitions.unwrap())
+        })
+    });
+    assert_eq!(actual, encoded);
+    assert!(actual[1].0 < actual[0].0 / 4, "{actual:?}");
+    let expected = run_rumur(encoding, DeadlockMode::Off);
+    assert_eq!(
+        actual[0],
+        (
+            expected.state_count.into(),
+            expected.transition_count.into()
+        )
+    );
 }

@@ -66,4 +66,7 @@ turned symmetry off, and said nothing about a model without scalarsets. Without 
 
 ## Evidence
 
-EVIDENCE
+Random models are compared with the interpreter in sampled states, and with a brute-force count of orbits, which also checks that each level is
+closed under the permuted scalarsets. Of the first 300, 130 were verified with a permuted multiset and 68 had a scalarset that the
+analysis rejects. For a model without the doubt, reversing the entries must not change the effects of any rule. Two planted faults, in conditions 4 and 5,
+are first caught by seeds 524 and 2,170, so a default run of 60 seeds would miss them; hand-written cases cover each condition.

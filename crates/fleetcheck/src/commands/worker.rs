@@ -1,9 +1,9 @@
 //! `fleetcheck worker`, as a member of the cluster file or with a token.
 
-use std::net::ToSocketAddrs;
+use std::net::{Ipv4Addr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Arg, Args};
 use fleetcheck_cluster::config::{Role, validate_address};
 use fleetcheck_cluster::node::bind_listener;
@@ -58,6 +58,14 @@ fn create_options(path: &Path, arguments: &WorkerArguments) -> Result<TokenWorke
     (arguments.advertise.as_deref().map(validate_address)).transpose()?;
     let address =
         (node.listen.as_deref()).unwrap_or_else(|| select_listen_address(&token.addresses));
+    let listener = bind_listener(address)?;
+    let host = listener.local_addr()?.ip();
+    ensure!(
+        arguments.advertise.is_some()
+            || host != Ipv4Addr::UNSPECIFIED
+            || !token.addresses.iter().all(|it| needs_ipv6(it)),
+        "--listen {address} is IPv4, but the nodes have only IPv6 addresses; use [::]:PORT, or pass --advertise"
+    );
     Ok(TokenWorkerOptions {
         zone: node.zone.clone(),
         data_directory: match &node.data_dir {
@@ -67,7 +75,7 @@ fn create_options(path: &Path, arguments: &WorkerArguments) -> Result<TokenWorke
         },
         token,
         build_id: crate::build_id::BUILD_ID,
-        listener: bind_listener(address)?,
+        listener,
         advertised_address: arguments.advertise.clone(),
         thread_count: (node.resources.thread_count)
             .unwrap_or_else(fleetcheck_job::get_default_thread_count),
@@ -76,12 +84,13 @@ fn create_options(path: &Path, arguments: &WorkerArguments) -> Result<TokenWorke
     })
 }
 
+fn needs_ipv6(address: &str) -> bool {
+    (address.to_socket_addrs()).is_ok_and(|mut resolved| resolved.all(|it| it.is_ipv6()))
+}
+
 /// Returns the unspecified address from which a route leads to each of `member_addresses`.
 fn select_listen_address(member_addresses: &[String]) -> &'static str {
-    let needs_ipv6 = |address: &String| {
-        (address.to_socket_addrs()).is_ok_and(|mut resolved| resolved.all(|it| it.is_ipv6()))
-    };
-    match member_addresses.iter().any(needs_ipv6) {
+    match member_addresses.iter().any(|it| needs_ipv6(it)) {
         true => "[::]:0",
         false => "0.0.0.0:0",
     }

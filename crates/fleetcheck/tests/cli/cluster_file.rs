@@ -103,3 +103,13 @@ fn only_one_of_several_concurrent_creations_succeeds() {
     });
     assert_eq!(created, [ClusterConfig::load(&directory).unwrap()]);
 }
+
+#[test]
+fn a_token_worker_refuses_an_ipv4_address_for_a_cluster_on_ipv6() {
+    let sandbox = Sandbox::new(COUNTER);
+    sandbox.write_file("hosts.txt", "[::1]:7400\n");
+    sandbox.run_command("cluster init cluster --hosts hosts.txt --coordinators 1", 0);
+    sandbox.run_command("cluster token worker.token --cluster cluster", 0);
+    let command = "worker --token-file worker.token --data-dir worker --listen 0.0.0.0:0";
+    assert_contains(&sandbox.run_command(command, 2).stderr, "only IPv6");
+}

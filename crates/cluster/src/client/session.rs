@@ -20,6 +20,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// A search for the leader asks `PROBES_PER_INTERVAL` more nodes after each interval.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const PROBES_PER_INTERVAL: usize = 3;
+/// A probe takes four round trips. Until a node answers, each timeout lengthens the next ones, up to this factor.
+const MAX_PROBE_TIMEOUT_FACTOR: u32 = 3;
 /// A leader that other nodes name, and that does not answer for this long, is asked to hand over.
 const UNREACHABLE_LEADER_TIMEOUT: Duration = Duration::from_secs(8);
 /// If no node has answered a large ping within this time, the fault is that of the client's own link.
@@ -162,34 +164,36 @@ impl Session {
         let may_bootstrap = self.config.get_bootstrap_path().exists();
         let ping_phase = &mut self.ping_phase;
         let (network, transfers) = (&self.network, &self.transfers);
-        let probe = async |address: String, unreachable_leader, sends_large_ping: bool| {
-            let probe = timeout(
-                LOCATE_WAIT + ATTEMPT_TIMEOUT * (1 + u32::from(sends_large_ping)),
-                probe_node(
-                    network,
-                    &address,
-                    may_bootstrap,
-                    transfers,
-                    unreachable_leader,
-                    sends_large_ping,
-                ),
-            );
-            let result = probe.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
-            (address, result, sends_large_ping)
-        };
+        let probe =
+            async |address: String, unreachable_leader, sends_large_ping: bool, factor: u32| {
+                let probe = timeout(
+                    LOCATE_WAIT + ATTEMPT_TIMEOUT * if sends_large_ping { 2 } else { factor },
+                    probe_node(
+                        network,
+                        &address,
+                        may_bootstrap,
+                        transfers,
+                        unreachable_leader,
+                        sends_large_ping,
+                    ),
+                );
+                let result = probe.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+                (address, result, sends_large_ping)
+            };
         let mut candidates = self.addresses.iter().cycle();
         let mut in_flight = HashSet::new();
         let mut probes = FuturesUnordered::new();
         let mut ticks = interval(PROBE_INTERVAL);
         let silent_leader = &mut self.silent_leader;
         let (mut is_reporting, mut has_seen_log) = (false, false);
+        let mut timeout_factor = 1;
         let connection = loop {
             let addresses: Vec<String> = tokio::select! {
                 _ = ticks.tick() => (&mut candidates).take(PROBES_PER_INTERVAL).cloned().collect(),
                 Some((address, result, has_pinged)) = probes.next() => {
                     let address: String = address;
                     in_flight.remove(&address);
-                    if Result::is_ok(&result) {
+                    if io::Result::is_ok(&result) {
                         silent_leader.take_if(|(leader, _)| *leader == address);
                         if let Some(phase) = ping_phase {
                             phase.has_pong |= has_pinged;
@@ -212,6 +216,9 @@ impl Session {
                             Vec::new()
                         }
                         Err(error) => {
+                            if error.kind() == io::ErrorKind::TimedOut && !has_seen_log {
+                                timeout_factor = MAX_PROBE_TIMEOUT_FACTOR.min(timeout_factor + 1);
+                            }
                             self.detail.get_or_insert(format!("{address}: {error}"));
                             Vec::new()
                         }
@@ -233,6 +240,7 @@ impl Session {
                         address,
                         unreachable_leader.cloned(),
                         sends_large_ping,
+                        timeout_factor,
                     ));
                 }
             }

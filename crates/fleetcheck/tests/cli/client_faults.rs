@@ -84,3 +84,16 @@ fn a_simulation_that_is_cancelled_during_a_failover_keeps_its_walks() {
     let result = client.cancel_run(handle).unwrap().get_result().unwrap();
     assert!(result.saved && result.simulation.unwrap().walks > 0);
 }
+
+#[test]
+fn a_distant_client_finds_the_leader() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = start_cluster(&sandbox);
+    cluster.get_status();
+    let relay = start_relay(&sandbox, &cluster);
+    relay.set_link(Link {
+        handshake_delay: Duration::from_secs(4),
+        ..Link::default()
+    });
+    sandbox.run_command("submit model.m --cluster relayed --timeout 5m", 0);
+}

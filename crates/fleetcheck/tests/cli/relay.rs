@@ -23,6 +23,8 @@ pub struct Relay {
 /// The link from the relay to its clients.
 #[derive(Clone, Copy, Default)]
 pub struct Link {
+    /// Delays the handshake of each connection.
+    pub handshake_delay: Duration,
     /// Delays each 16 KiB of a response.
     pub chunk_delay: Duration,
     /// The response to a request that contains this is lost.
@@ -51,6 +53,8 @@ async fn write_frame(stream: &mut Stream, frame: &[u8]) -> io::Result<()> {
 
 impl Shared {
     async fn relay_connection(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
+        let delay = self.link.lock().unwrap().handshake_delay;
+        tokio::time::sleep(delay).await;
         let mut client = (self.acceptor.accept_connection(socket).await?).1;
         let mut node = self.network.connect(&self.target, Service::Client).await?;
         loop {

@@ -91,6 +91,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Thread scaling](design/thread-scaling.md) | A thread expands the states that it has generated |
 | [Origin order](design/origin-order.md) | Under a view or symmetry each piece is sorted by origin, the open level is packed, and threads defer successors for busy shards |
 | [Long flat searches](design/long-flat-searches.md) | Threads read whole blocks, codecs are compared at one size, and the pieces of a lone member grow |
+| [Huge pages](design/huge-pages.md) | A long search waits for memory, so no purge splits its pages, and an insertion touches fewer of them |
 | [TLA+ start-up](design/tla-start-up.md) | What a small run may spend before its first state |
 | [Temporal formulas](design/temporal-formulas.md) | A negated formula becomes stages, and fairness becomes rules |
 | [Slow paths](design/slow-paths.md) | A result names the formula or variable that made it slow |

@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use libmimalloc_sys::{mi_option_set, mi_option_t, mi_option_use_numa_nodes};
 use mimalloc::MiMalloc;
@@ -12,10 +13,16 @@ use rustix::mm::{Advice, madvise};
 const PURGE_DELAY_OPTION: mi_option_t = mi_option_use_numa_nodes - 1;
 /// With mimalloc's one second, the buffers of each level are unmapped before the next needs them.
 const PURGE_DELAY_MILLISECONDS: i64 = 10_000;
+/// A purge splits every huge page that has a free block, and the next block there gets small pages. So while huge pages
+/// are allowed, only [`release_free_memory`] purges. See `journal/design/huge-pages.md`.
+const HUGE_PAGE_PURGE_DELAY_MILLISECONDS: i64 = 86_400_000;
 
 /// A block that is moved is unmapped in aligned steps of this size, which is that of a huge page.
 const STEP_BYTES: usize = 2 << 20;
 const MIN_STEPWISE_BYTES: usize = 4 * STEP_BYTES;
+
+/// Without [`configure_process`], mimalloc keeps its default options.
+static IS_CONFIGURED: AtomicBool = AtomicBool::new(false);
 
 /// mimalloc, except that a large block is never resident twice while it grows. No cancellation token can
 /// interrupt that copy, so it could exceed the memory limit by the size of the block.
@@ -74,12 +81,20 @@ unsafe impl GlobalAlloc for Allocator {
 /// Turns transparent huge pages off, so that the process stays small until a search is large.
 /// It must be called before other threads start.
 pub fn configure_process() {
-    // SAFETY: No other thread reads the options yet.
-    unsafe { mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MILLISECONDS) };
+    IS_CONFIGURED.store(true, Relaxed);
     allow_huge_pages(false);
 }
 
+/// Free memory that was retained for huge pages stays resident until [`release_free_memory`].
 pub fn allow_huge_pages(is_allowed: bool) {
+    let delay = match is_allowed {
+        true => HUGE_PAGE_PURGE_DELAY_MILLISECONDS,
+        false => PURGE_DELAY_MILLISECONDS,
+    };
+    if IS_CONFIGURED.load(Relaxed) {
+        // SAFETY: The option is one aligned word, from which other threads only compute a deadline. Either value is valid.
+        unsafe { mi_option_set(PURGE_DELAY_OPTION, delay) };
+    }
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(!is_allowed) {
         tracing::debug!("cannot configure huge pages: {error}");
     }

@@ -12,6 +12,8 @@ pub enum Hook {
     FewShards,
     /// Plants a fault: the backup of a member's ranks has half their values.
     HalveBackupRanks,
+    /// Plants a fault: a sole owner ranks the origins of a level in descending order.
+    ReverseRanks,
     /// Cuts levels into a few pieces, differently in each epoch.
     RandomPieces,
     /// Plants a fault: a level that was closed before its traffic was checked survives its epoch.

@@ -26,6 +26,9 @@ const OPTIONAL_WORK_PERCENT: u64 = 97;
 /// Far below the limit, it is returned once it may exceed this share of the charged memory, and a minimum.
 const RETAINED_DIVISOR: u64 = 4;
 const MIN_RETAINED_BYTES: u64 = 32 << 20;
+/// A release splits huge pages. Beyond this much charged memory that slows a search, so the process retains as much as it
+/// has charged.
+const MIN_LARGE_CHARGED_BYTES: u64 = 1 << 30;
 /// A process whose memory is largely charged may pass into the margin for this long, in which its
 /// threads finish and spill the shards that they have loaded.
 const OVERDRAFT_TIMEOUT: Duration = Duration::from_millis(200);
@@ -198,7 +201,10 @@ impl MemoryPool {
         };
         let (mut process, mut usages) = list_usages(measure_anonymous_bytes());
         let known_bytes = leases[0].uncharged_bytes.load(Relaxed);
-        let max_free_bytes = MIN_RETAINED_BYTES + process.charged_bytes / RETAINED_DIVISOR;
+        let max_free_bytes = match process.charged_bytes {
+            bytes @ MIN_LARGE_CHARGED_BYTES.. => bytes,
+            bytes => MIN_RETAINED_BYTES + bytes / RETAINED_DIVISOR,
+        };
         let is_above = |usages: &[(u64, u64)], percent| {
             (usages.iter())
                 .any(|&(bytes, limit)| bytes > compute_usable_bytes(limit) / 100 * percent)

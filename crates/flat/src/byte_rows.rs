@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::planted::PlantedFault;
-use crate::processor::prefetch_element;
+use crate::processor::prefetch_single_use;
 use crate::{Rows, create_mask, get_width};
 
 /// Blocks of equal size are never copied, and the allocator can reuse them.
@@ -113,8 +113,8 @@ impl ByteRows {
             &self.blocks[index / BLOCK_LENGTH],
             index % BLOCK_LENGTH * self.row_bytes,
         );
-        prefetch_element(block, start);
-        prefetch_element(block, start + self.row_bytes + PADDING_BYTES - 1);
+        prefetch_single_use(block, start);
+        prefetch_single_use(block, start + self.row_bytes + PADDING_BYTES - 1);
     }
 
     /// Returns the bytes from the start of a row on.

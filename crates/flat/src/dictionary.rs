@@ -23,6 +23,8 @@ const INITIAL_CAPACITY: usize = 16;
 const MIN_STORED_LENGTH: usize = 4;
 /// From this many entries on, a longer value halves the number of unstored words, so that few copies follow.
 const MIN_LARGE_ENTRY_COUNT: u32 = 1 << 20;
+/// While a table grows, the slot of an entry is prefetched this many entries ahead.
+const PREFETCH_DISTANCE: usize = 32;
 
 pub struct Dictionary {
     /// A value is the bits under `masks` of the words of a state from `first_word`.
@@ -138,10 +140,21 @@ impl Table {
     fn grow_table(&self, entry_count: u32, length: usize) -> Self {
         let capacity = (self.id_mask as usize + 1) << u32::from(entry_count == self.id_mask);
         let table = Self::new(capacity, length);
-        for id in 1..=entry_count {
-            let words = self.get_value(id as usize, self.length);
-            let value = (0..length).map(|index| words.get(index).map_or(0, |it| it.load(Relaxed)));
-            table.insert_value(self.linear_hashes[id as usize].load(Relaxed), value, id);
+        // All threads with a new value wait meanwhile. The values are distinct, so none is compared.
+        let get_hash = |id: usize| compute_slot_hash(self.linear_hashes[id].load(Relaxed));
+        for id in 1..=entry_count as usize {
+            let later_hash = get_hash((id + PREFETCH_DISTANCE).min(entry_count as usize));
+            prefetch_element(&table.slots, (later_hash >> table.slot_shift) as usize);
+            let (hash, targets) = (get_hash(id), table.get_value(id, length));
+            let mut index = (hash >> table.slot_shift) as usize;
+            while table.slots[index].load(Relaxed) != 0 {
+                index = (index + 1) & (table.slots.len() - 1);
+            }
+            table.slots[index].store(hash as u32 & !table.id_mask | id as u32, Relaxed);
+            table.linear_hashes[id].store(self.linear_hashes[id].load(Relaxed), Relaxed);
+            for (target, word) in targets.iter().zip(self.get_value(id, self.length)) {
+                target.store(word.load(Relaxed), Relaxed);
+            }
         }
         table
     }

@@ -8,13 +8,15 @@ use wide::u32x8;
 use crate::byte_rows::ByteRows;
 use crate::hash::hash_words;
 use crate::planted::PlantedFault;
-use crate::processor::prefetch_element;
+use crate::processor::prefetch_single_use;
 use crate::{RowTally, Rows, create_mask, get_width};
 
 const BUCKET_LENGTH: usize = 8;
 /// The mean number of rows per bucket, at most and after the index has grown.
 const MAX_BUCKET_LOAD: usize = 6;
 const MIN_BUCKET_LOAD: usize = 3;
+/// The first index has room for this percentage of the expected rows.
+const EXPECTED_CAPACITY_PERCENT: usize = 140;
 /// So many rows are prefetched together when they enter the index.
 const INDEXING_BATCH_LENGTH: usize = 128;
 
@@ -90,11 +92,34 @@ impl RowIndex {
 #[derive(Default)]
 pub struct LeastRowScratch {
     used_bits: Vec<u64>,
-    is_new: Vec<bool>,
-    /// Rows of a batch, each with the hash of its key.
-    hashes: Vec<(u32, u64)>,
+    /// By row of a batch, whether it needs no further lookup.
+    is_resolved: Vec<bool>,
+    /// The indexes of the other rows.
+    unresolved_rows: Vec<u32>,
+    hashes: Vec<u64>,
     /// Rows of a batch, each with a stored row that may have its key.
     matches: Vec<(u32, u32)>,
+}
+
+impl LeastRowScratch {
+    /// Starts a batch of `row_count` rows, in which only `resolved_rows` are resolved.
+    fn select_unresolved_rows(&mut self, row_count: usize, resolved_rows: &[u32]) {
+        self.is_resolved.clear();
+        self.is_resolved.resize(row_count, false);
+        (resolved_rows.iter()).for_each(|&index| self.is_resolved[index as usize] = true);
+        self.list_unresolved_rows();
+    }
+
+    /// Overwrites `unresolved_rows`, without a branch on `is_resolved`.
+    fn list_unresolved_rows(&mut self) {
+        self.unresolved_rows.resize(self.is_resolved.len(), 0);
+        let mut count = 0;
+        for (&is_resolved, index) in self.is_resolved.iter().zip(0..) {
+            self.unresolved_rows[count] = index;
+            count += usize::from(!is_resolved);
+        }
+        self.unresolved_rows.truncate(count);
+    }
 }
 
 /// A key is the start of a row. Its *rank* is its last `RANK_LENGTH` words.
@@ -103,6 +128,7 @@ pub struct LeastRows<const RANK_LENGTH: usize> {
     rows: ByteRows,
     /// Rows enter it only once a batch is out of order.
     index: RowIndex,
+    expected_count: usize,
     /// No row has a greater rank.
     max_rank: Option<[u64; RANK_LENGTH]>,
     /// The rows at the last call of `mark_rows_unchanged`, and a bit for each that was replaced since.
@@ -111,6 +137,18 @@ pub struct LeastRows<const RANK_LENGTH: usize> {
 }
 
 impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
+    /// Creates an empty list whose index, if it needs one, is not rebuilt on the way to about `expected_count` rows.
+    pub fn new(expected_count: usize) -> Self {
+        Self {
+            expected_count,
+            ..Self::default()
+        }
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.rows.get_row_count()
+    }
+
     pub fn get_used_bytes(&self) -> usize {
         self.rows.get_used_bytes()
             + size_of_val(&self.index.buckets[..])
@@ -145,6 +183,27 @@ impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
         self.replaced_bits = vec![0; self.marked_count.div_ceil(64)];
     }
 
+    /// Does the work of [`Self::merge_rows`] for those of `rows` whose key the index has, which spares their lookup in the
+    /// visited set. Returns the other rows, which may be in `buffer`.
+    pub fn merge_indexed_rows<'a>(
+        &mut self,
+        rows: Rows<&'a [u64]>,
+        key_length: usize,
+        tally: &mut RowTally,
+        (scratch, buffer): (&mut LeastRowScratch, &'a mut Vec<u64>),
+    ) -> Rows<&'a [u64]> {
+        if self.index.row_count == 0 {
+            return rows;
+        }
+        self.rows.reserve_columns(rows, &mut scratch.used_bits);
+        scratch.select_unresolved_rows(rows.get_row_count(), &[]);
+        self.replace_greater_rows(rows, key_length, tally, scratch);
+        scratch.list_unresolved_rows();
+        buffer.clear();
+        rows.gather_rows(&scratch.unresolved_rows, buffer);
+        Rows::new(buffer, rows.stride)
+    }
+
     /// Adds the `rows` with the indexes `new_rows`, which are the first of each absent key. Each other
     /// row replaces the one with its key, if there is one and that has a greater rank. `tally` follows
     /// the replacements among the changed rows.
@@ -175,53 +234,57 @@ impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
             return;
         }
         self.update_index(key_length, &mut scratch.hashes);
+        scratch.select_unresolved_rows(rows.get_row_count(), &new_rows);
+        self.replace_greater_rows(rows, key_length, tally, scratch);
+    }
+
+    /// Resolves each unresolved one of `rows` whose key the index has. It replaces the stored row if that has a greater rank.
+    fn replace_greater_rows(
+        &mut self,
+        rows: Rows<&[u64]>,
+        key_length: usize,
+        tally: &mut RowTally,
+        scratch: &mut LeastRowScratch,
+    ) {
+        let get_row = |index: u32| &rows.words[index as usize * rows.stride..][..rows.stride];
         let LeastRowScratch {
-            is_new,
+            is_resolved,
+            unresolved_rows,
             hashes,
             matches,
             ..
         } = scratch;
-        is_new.clear();
-        is_new.resize(rows.get_row_count(), false);
-        (new_rows.iter()).for_each(|&index| is_new[index as usize] = true);
-        hashes.resize(is_new.len(), (0, 0));
-        let mut count = 0;
-        for (&is_new, index) in is_new.iter().zip(0..) {
-            hashes[count].0 = index;
-            count += usize::from(!is_new);
-        }
-        for (index, hash) in &mut hashes[..count] {
-            *hash = hash_words(get_row(*index)[..key_length].iter().copied());
-            prefetch_element(&self.index.buckets, self.index.get_home(*hash));
-        }
+        hashes.clear();
+        hashes.extend(unresolved_rows.iter().map(|&index| {
+            let hash = hash_words(get_row(index)[..key_length].iter().copied());
+            prefetch_single_use(&self.index.buckets, self.index.get_home(hash));
+            hash
+        }));
         matches.clear();
-        for &(index, hash) in &hashes[..count] {
+        for (&index, &hash) in unresolved_rows.iter().zip(&*hashes) {
             self.index.visit_matches(hash, |stored_index| {
                 self.rows.prefetch_row(stored_index);
                 matches.push((index, stored_index as u32));
             });
         }
         for &(index, stored_index) in &*matches {
-            self.replace_greater_row(stored_index as usize, get_row(index), key_length, tally);
+            let (row, stored_index) = (get_row(index), stored_index as usize);
+            let pairs = (self.rows.iterate_values(stored_index, 0..key_length)).zip(row);
+            if pairs.fold(0, |difference, (stored, word)| difference | stored ^ word) == 0
+                || PlantedFault::UncomparedKey.is_planted()
+            {
+                is_resolved[index as usize] = true;
+                self.replace_greater_row(stored_index, row, tally);
+            }
         }
     }
 
-    /// Replaces the row with `index` if it has the key of `row` and a greater rank.
+    /// Replaces the row with `index`, which has the key of `row`, if it has a greater rank.
     #[inline(always)]
-    fn replace_greater_row(
-        &mut self,
-        index: usize,
-        row: &[u64],
-        key_length: usize,
-        tally: &mut RowTally,
-    ) {
+    fn replace_greater_row(&mut self, index: usize, row: &[u64], tally: &mut RowTally) {
         let rank_start = row.len() - RANK_LENGTH;
         let rank = self.rows.iterate_values(index, rank_start..row.len());
-        if rank.le(row[rank_start..].iter().copied())
-            || (self.rows.iterate_values(index, 0..key_length))
-                .ne(row[..key_length].iter().copied())
-                && !PlantedFault::UncomparedKey.is_planted()
-        {
+        if rank.le(row[rank_start..].iter().copied()) {
             return;
         }
         if index >= self.marked_count || self.replaced_bits[index / 64] >> (index % 64) & 1 == 1 {
@@ -235,22 +298,24 @@ impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
     }
 
     /// Adds the rows that the index lacks.
-    fn update_index(&mut self, key_length: usize, hashes: &mut Vec<(u32, u64)>) {
+    fn update_index(&mut self, key_length: usize, hashes: &mut Vec<u64>) {
         let row_count = self.rows.get_row_count();
         if row_count > self.index.get_capacity() {
             // The old index is freed first.
             self.index = RowIndex::default();
-            self.index = RowIndex::new(row_count);
+            let expected_capacity = self.expected_count * EXPECTED_CAPACITY_PERCENT / 100;
+            let min_count = expected_capacity * MIN_BUCKET_LOAD / MAX_BUCKET_LOAD;
+            self.index = RowIndex::new(row_count.max(min_count));
         }
         for start in (self.index.row_count..row_count).step_by(INDEXING_BATCH_LENGTH) {
             let indexes = start..row_count.min(start + INDEXING_BATCH_LENGTH);
             hashes.clear();
             hashes.extend(indexes.map(|index| {
                 let hash = hash_words(self.rows.iterate_values(index, 0..key_length));
-                prefetch_element(&self.index.buckets, self.index.get_home(hash));
-                (index as u32, hash)
+                prefetch_single_use(&self.index.buckets, self.index.get_home(hash));
+                hash
             }));
-            (hashes.iter()).for_each(|&(_, hash)| self.index.push_row(hash));
+            (hashes.iter()).for_each(|&hash| self.index.push_row(hash));
         }
     }
 }

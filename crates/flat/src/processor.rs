@@ -4,12 +4,25 @@
 /// Starts loading the cache line of `slice[index]`. An index past the end is harmless.
 #[inline(always)]
 pub fn prefetch_element<T>(slice: &[T], index: usize) {
-    let address = slice.as_ptr().wrapping_add(index);
+    prefetch_line::<false>(slice.as_ptr().wrapping_add(index).cast());
+}
+
+/// Like [`prefetch_element`], for a line that is not used again soon, and so should evict no other from the outer caches.
+#[inline(always)]
+pub fn prefetch_single_use<T>(slice: &[T], index: usize) {
+    prefetch_line::<true>(slice.as_ptr().wrapping_add(index).cast());
+}
+
+#[inline(always)]
+fn prefetch_line<const IS_NON_TEMPORAL: bool>(address: *const i8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: SSE is part of x86-64, and a prefetch never faults or changes memory.
     unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(address.cast());
+        use std::arch::x86_64::{_MM_HINT_NTA, _MM_HINT_T0, _mm_prefetch};
+        match IS_NON_TEMPORAL {
+            true => _mm_prefetch::<_MM_HINT_NTA>(address),
+            false => _mm_prefetch::<_MM_HINT_T0>(address),
+        }
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;

@@ -49,7 +49,7 @@ impl Rows<&[u64]> {
     /// Appends the rows with `indexes` to `output`.
     pub fn gather_rows(self, indexes: &[u32], output: &mut Vec<u64>) {
         output.reserve(indexes.len() * self.stride);
-        specialize_constant!(self.stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 => {
+        specialize_constant!(self.stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 => {
             let stride = if STRIDE == 0 { self.stride } else { STRIDE };
             for &index in indexes {
                 output.extend_from_slice(&self.words[index as usize * stride..][..stride]);

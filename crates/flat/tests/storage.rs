@@ -184,31 +184,36 @@ fn each_open_key_keeps_its_row_with_the_least_rank() {
 /// Returns whether the list ends with the least row of each key.
 fn merge_widening_rows() -> bool {
     let random = &mut Rng::with_seed(2);
-    let (mut least_rows, mut expected) = (LeastRows::<2>::default(), BTreeMap::new());
-    let (mut tally, mut scratch) = Default::default();
-    let mut replaced_count = 0;
+    let (mut least_rows, mut expected) = (LeastRows::<2>::new(5000), BTreeMap::new());
+    let (mut tally, mut scratch, mut buffer) = Default::default();
+    let (mut visited_keys, mut replaced_count, mut indexed_count) = (HashSet::new(), 0, 0);
     for batch in 0..2000 {
-        let (mut words, mut new_rows) = (Vec::new(), Vec::new());
+        let mut words = Vec::new();
         for index in 0..200 {
             let key = random.u64(..200 + 150 * batch);
             let hidden = random.u64(..) >> 63_u64.saturating_sub(batch / 20);
             let rank = [random.u64(..1 << (2 + batch / 50)), 200 * batch + index];
             let row = [key / 100, 0, key % 100, hidden, 0, rank[0], rank[1]];
             words.extend(row);
-            let least = expected.entry(key).or_insert_with(|| {
-                new_rows.push(index as u32);
-                row
-            });
+            let least = expected.entry(key).or_insert(row);
             if row[5..] < least[5..] {
                 *least = row;
                 replaced_count += 1;
             }
         }
-        least_rows.merge_rows(Rows::new(&words, 7), &new_rows, 3, &mut tally, &mut scratch);
+        let mut rows = Rows::new(&words[..], 7);
+        if batch % 3 != 0 {
+            rows = least_rows.merge_indexed_rows(rows, 3, &mut tally, (&mut scratch, &mut buffer));
+            indexed_count += 200 - rows.get_row_count();
+        }
+        let new_rows = (rows.words.chunks_exact(7).zip(0..))
+            .filter_map(|(row, index)| visited_keys.insert([row[0], row[2]]).then_some(index));
+        let new_rows = Vec::from_iter(new_rows);
+        least_rows.merge_rows(rows, &new_rows, 3, &mut tally, &mut scratch);
     }
     assert!(
-        replaced_count > 10_000,
-        "{replaced_count} rows were replaced"
+        replaced_count > 10_000 && indexed_count > 50_000,
+        "{replaced_count} rows were replaced, and {indexed_count} were found in the index first"
     );
     assert!(least_rows.get_used_bytes() < 32 * expected.len());
     let mut words = least_rows.into_words();

@@ -35,25 +35,24 @@ static POWERS: LazyLock<[[u64; 256]; 8]> = LazyLock::new(|| {
     })
 });
 
-/// An exponent of small magnitude has three digits of this width, and a signed rest.
-const DIGIT_BITS: u32 = 12;
-const REST_BIAS: i64 = 1 << 13;
+/// An exponent of small magnitude has four digits of this width, and a signed rest. Their tables fit the first cache.
+const DIGIT_BITS: u32 = 10;
+const REST_BIAS: i64 = 1 << (DIGIT_BITS - 1);
+/// The sum of this many unreduced terms fits 128 bits.
+const MAX_UNREDUCED_TERM_COUNT: usize = 8;
 
-/// The powers of `GENERATOR` for the values of each digit, and for the rest plus `REST_BIAS`.
-static DIGIT_POWERS: LazyLock<([[u64; 1 << DIGIT_BITS]; 3], Vec<u64>)> = LazyLock::new(|| {
-    let list_powers = |first: i64, shift: u32| {
-        let [first, factor] =
-            [first, 1].map(|it| raise_generator([(it << shift) as u64; 2]) as u64);
-        std::iter::successors(Some(first), move |&power| {
-            Some(multiply_elements(power, factor))
+/// The powers of `GENERATOR` for the values of each digit, and for the rest plus `REST_BIAS`. The tables with an even
+/// index hold first operands of [`multiply_unreduced`].
+static DIGIT_POWERS: LazyLock<[[u64; 1 << DIGIT_BITS]; 5]> = LazyLock::new(|| {
+    std::array::from_fn(|digit| {
+        let first = if digit == 4 { -REST_BIAS } else { 0 };
+        let [mut power, factor] = [first, 1]
+            .map(|it| raise_generator([(it << (digit as u32 * DIGIT_BITS)) as u64; 2]) as u64);
+        std::array::from_fn(|_| {
+            let next = multiply_elements(power, factor);
+            std::mem::replace(&mut power, next) << if digit % 2 == 0 { 3 } else { 0 }
         })
-    };
-    let create_table = |digit| {
-        let mut powers = list_powers(0, digit * DIGIT_BITS);
-        std::array::from_fn(|_| powers.next().unwrap_or_default())
-    };
-    let rest_powers = list_powers(-REST_BIAS, 3 * DIGIT_BITS).take(2 * REST_BIAS as usize);
-    ([0, 1, 2].map(create_table), rest_powers.collect())
+    })
 });
 
 /// The byte tables of a word take 32 KiB, so a wide state has them only for its first words.
@@ -194,36 +193,45 @@ pub fn raise_generator(exponent: Exponent) -> u128 {
     }))
 }
 
-/// Returns the sum of the terms with the logarithms `exponents`, which are at most 64. Each takes 3 multiplications
-/// instead of 7 if its magnitude is below 2^49.
+/// Returns the sum of the terms with the logarithms `exponents`. Each takes 4 multiplications instead of 7, and no
+/// reduction, if its magnitude is below 2^49.
 #[inline(always)]
 pub fn sum_terms(exponents: &[Exponent]) -> u128 {
-    assert!(
-        exponents.len() <= 64,
-        "the sum of more products may overflow"
-    );
-    let (digit_powers, rest_powers) = &*DIGIT_POWERS;
-    let mut sums = [0_u128; 2];
-    for exponent in exponents {
-        for (sum, &lane) in sums.iter_mut().zip(exponent) {
-            let get_power = |digit: u32| {
-                digit_powers[digit as usize]
-                    [(lane >> (digit * DIGIT_BITS)) as usize % (1 << DIGIT_BITS)]
-            };
-            *sum += match rest_powers.get(((lane as i64 >> (3 * DIGIT_BITS)) + REST_BIAS) as usize)
-            {
-                Some(&power) => {
-                    u128::from(multiply_elements(get_power(0), get_power(1)))
-                        * u128::from(multiply_elements(get_power(2), power))
-                }
-                None => raise_generator([lane, 0]) & u128::from(MODULUS),
-            };
+    let powers = &*DIGIT_POWERS;
+    let compute_term = |lane: u64| {
+        let get_power = |digit: u32| {
+            powers[digit as usize][(lane >> (digit * DIGIT_BITS)) as usize % (1 << DIGIT_BITS)]
+        };
+        match powers[4].get(((lane as i64 >> (4 * DIGIT_BITS)) + REST_BIAS) as usize) {
+            Some(&rest) => {
+                let [low, high] =
+                    [0, 2].map(|it| multiply_unreduced(get_power(it), get_power(it + 1)));
+                u128::from(low) * u128::from(multiply_unreduced(rest, high))
+            }
+            None => {
+                std::hint::cold_path();
+                raise_generator([lane, 0]) & u128::from(MODULUS)
+            }
+        }
+    };
+    let mut totals = [0; 2];
+    for exponents in exponents.chunks(MAX_UNREDUCED_TERM_COUNT) {
+        let mut sums = [0_u128; 2];
+        for &[first, second] in exponents {
+            sums = [
+                sums[0] + compute_term(first),
+                sums[1] + compute_term(second),
+            ];
+        }
+        for (total, sum) in totals.iter_mut().zip(sums) {
+            let folded = *total
+                + (sum as u64 & MODULUS)
+                + ((sum >> 61) as u64 & MODULUS)
+                + (sum >> 122) as u64;
+            *total = reduce_element((folded & MODULUS) + (folded >> 61));
         }
     }
-    pack_lanes(sums.map(|sum| {
-        let folded = (sum as u64 & MODULUS) + ((sum >> 61) as u64 & MODULUS) + (sum >> 122) as u64;
-        reduce_element((folded & MODULUS) + (folded >> 61))
-    }))
+    pack_lanes(totals)
 }
 
 /// Returns the checksum of the union of two disjoint sets. The empty set has the checksum 0.
@@ -291,6 +299,13 @@ fn combine_lanes(left: u128, right: u128, combine: impl Fn(u64, u64) -> u64) -> 
 #[inline]
 fn reduce_element(value: u64) -> u64 {
     value.min(value.wrapping_sub(MODULUS))
+}
+
+/// Returns a value below `right + 2^61` that is congruent to the product of two elements. The first is shifted left by 3 bits.
+#[inline(always)]
+fn multiply_unreduced(shifted_left: u64, right: u64) -> u64 {
+    let product = u128::from(shifted_left) * u128::from(right);
+    (product >> 64) as u64 + (product as u64 >> 3)
 }
 
 #[inline]

@@ -17,6 +17,8 @@ use super::router::Destinations;
 use super::threads::ThreadState;
 use super::wire;
 use crate::error::{Interruption, RoundResult, ensure};
+use crate::search::forecast::estimate_growth;
+use crate::search::ledger::Ledger;
 use crate::search::level_report::LevelReport;
 use crate::search::levels::Level;
 use crate::search::position::{Position, WHOLE};
@@ -38,6 +40,9 @@ const MAX_NARROW_TIME: std::time::Duration = std::time::Duration::from_millis(20
 const MIN_CLEARED_BYTES: u64 = 4 << 20;
 /// Clearing small dictionaries often costs less than a codec with more columns, so a choice assumes this much memory.
 const MIN_CHOICE_BYTES: u64 = 128 << 20;
+/// A new codec converts all stored states. Unless the dictionaries outgrow their memory, that pays only if the rest of the
+/// search is this large, relative to the ledger.
+const MIN_GROWTH_FOR_CODEC_CHOICE: f64 = 0.9;
 
 /// Closes `level` of `shard`. Returns it with its entries. If it
 /// `may_pause`, it returns `None` when garbage should be collected first.
@@ -95,7 +100,11 @@ fn bound_dictionaries<S: StateSpace>(round: &mut Round<S>, step: LevelStep) -> R
 }
 
 /// Lets the space change the form of entries, unless a shard still holds some.
-fn update_encoding<S: StateSpace>(destinations: &Destinations<S>, step: LevelStep) {
+fn update_encoding<S: StateSpace>(
+    destinations: &Destinations<S>,
+    step: LevelStep,
+    ledger: &Ledger,
+) {
     let has_entries = |shard: &Arc<OwnedShard<S>>| {
         shard.states.lock().has_open_entries() || shard.inbox.lock().get_first_channel().is_some()
     };
@@ -107,6 +116,7 @@ fn update_encoding<S: StateSpace>(destinations: &Destinations<S>, step: LevelSte
         let is_due = step.may_change_encoding
             || free_bytes
                 < memory_shares::MIN_FREE_WITHOUT_CODEC_CHOICE.compute_bytes(available_bytes);
+        let is_due = is_due && estimate_growth(ledger) > MIN_GROWTH_FOR_CODEC_CHOICE;
         let available_bytes = match can_clear_dictionaries(destinations.shards) {
             true => available_bytes.max(MIN_CHOICE_BYTES),
             false => available_bytes,
@@ -241,7 +251,7 @@ pub fn explore_piece<S: StateSpace>(
     let destinations = round.destinations;
     let (shards, level) = (destinations.shards, step.level);
     bound_dictionaries(round, step)?;
-    update_encoding(destinations, step);
+    update_encoding(destinations, step, &input.search.ledger);
     let mut inserted = Level::default();
     for shard in &shards.owned {
         let history = &shard.states.lock().history;
@@ -431,6 +441,7 @@ pub fn is_narrow<S: StateSpace>(round: &Round<S>, input: RoundInput, step: Level
 /// has a violation or has no successors. A level then costs no barrier, report or task.
 pub fn explore_narrow_levels<S: StateSpace>(
     round: &mut Round<S>,
+    input: RoundInput,
     mut step: LevelStep,
 ) -> RoundResult<LevelReport> {
     let destinations = round.destinations;
@@ -454,7 +465,7 @@ pub fn explore_narrow_levels<S: StateSpace>(
         if report.levels.is_empty() && !entries.is_empty() {
             let (context, entry_count) = (&mut state.context, inserted.entry_count as usize);
             let packed = space.pack_entries(context, &std::mem::take(&mut entries));
-            update_encoding(destinations, step);
+            update_encoding(destinations, step, &input.search.ledger);
             space.unpack_entries(context, &packed, 0..entry_count, &mut entries);
         }
         if !report.levels.is_empty() {

@@ -5,10 +5,10 @@
 
 use std::ops::Range;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::round::Round;
-use crate::EngineError;
 use crate::error::{RoundResult, describe_error};
 use crate::search::numbering::{Numbering, ORIGIN_WORD_COUNT};
 use crate::search::position::WHOLE;
@@ -18,6 +18,7 @@ use crate::store::chunk::ChunkSlice;
 use crate::store::directory::Importance;
 use crate::store::memory::{MemoryAccount, describe_spill_error};
 use crate::store::record_file::RecordFile;
+use crate::{EngineError, Hook};
 
 /// The bits below an origin that hold its cell while it is sorted.
 const CELL_BITS: u32 = 16;
@@ -107,6 +108,37 @@ impl LevelNumbers {
             numbers.set_origins(origins, None);
         }
         numbers
+    }
+
+    /// Ranks the closed `level`, of which the member has all entries, in one slice. No step runs on one thread, and no origin
+    /// is copied.
+    pub fn rank_whole_level<S: StateSpace>(
+        &mut self,
+        round: &mut Round<S>,
+        level: u32,
+    ) -> RoundResult {
+        let (space, chunks) = (round.destinations.space, round.list_piece(level, 0..WHOLE)?);
+        let mut origins = vec![0; chunks.iter().map(|chunk| chunk.range.len()).sum()];
+        let mut remaining = &mut origins[..];
+        let tasks = Vec::from_iter(chunks.iter().map(|chunk| {
+            let targets = remaining.split_off_mut(..chunk.range.len());
+            (
+                chunk,
+                Mutex::new(targets.expect("every entry has an origin")),
+            )
+        }));
+        round.run_slices(&tasks, |state, (chunk, targets), _| {
+            let mut entries = Vec::new();
+            chunk.read_entries(space, &mut state.context, &mut entries)?;
+            (targets.lock()).copy_from_slice(&list_origins(space, self.numbering, &entries));
+            Ok(())
+        })?;
+        round.threads.pool.sort_values(&mut origins);
+        self.set_slice_count(1, &round.destinations.shards.storage);
+        let is_faulty = (space.get_compiled().problem.hooks).contains(Hook::ReverseRanks);
+        let ranks = is_faulty.then(|| (0..origins.len() as u64).rev().collect());
+        self.set_origins(origins, ranks);
+        Ok(())
     }
 
     /// Prepares for `slice_count` calls of [`Self::add_slice`].

@@ -63,16 +63,29 @@ pub fn list_windows<'a, S: StateSpace>(
     group_chunks(chunks, max_length as usize)
 }
 
-/// Overwrites `sorted` with `entries` in the order of their origins.
+/// Overwrites `sorted` with `entries` in the order of their origins. A sort key has one word, so it may ignore their last bits.
 fn sort_entries(entries: Rows<&[u64]>, sorted: &mut Vec<u64>) {
-    let rows = entries.words.chunks_exact(entries.stride).zip(0_u32..);
-    let mut keys = Vec::from_iter(rows.map(|(entry, row)| {
-        let [parent, index] = get_origin(entry);
-        u128::from(parent) << 64 | u128::from(index << 32 | u64::from(row))
+    let origins = entries.words.chunks_exact(entries.stride).map(get_origin);
+    let (mut min_parent, mut max_parent, mut index_bits) = (u64::MAX, 0, 0);
+    for [parent, index] in origins.clone() {
+        (min_parent, max_parent) = (min_parent.min(parent), max_parent.max(parent));
+        index_bits |= index;
+    }
+    let [parent_width, index_width, row_width] = [
+        max_parent.saturating_sub(min_parent),
+        index_bits,
+        entries.get_row_count() as u64,
+    ]
+    .map(|it| u64::BITS - it.leading_zeros());
+    let ignored_width = (parent_width + index_width + row_width).saturating_sub(u64::BITS);
+    let mut keys = Vec::from_iter(origins.zip(0..).map(|([parent, index], row)| {
+        let origin = u128::from(parent - min_parent) << index_width | u128::from(index);
+        ((origin >> ignored_width) as u64) << row_width | row
     }));
     keys.sort_unstable();
+    let rows = Vec::from_iter(keys.iter().map(|&key| (key % (1 << row_width)) as u32));
     sorted.clear();
-    entries.gather_rows(&Vec::from_iter(keys.iter().map(|&key| key as u32)), sorted);
+    entries.gather_rows(&rows, sorted);
 }
 
 /// Returns the least parent of each bucket but the first. Each list of `parents` ascends.

@@ -221,7 +221,7 @@ impl MessageRouter {
     #[inline]
     fn append_rows(&mut self, indexes: &[u32], rows: &[u64]) {
         let length = (rows.len() / indexes.len().max(1)).max(1);
-        specialize_constant!(length, LENGTH in 1 | 2 | 3 | 4 | 5 | 6 => {
+        specialize_constant!(length, LENGTH in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 => {
             let rows = rows.chunks_exact(if LENGTH == 0 { length } else { LENGTH });
             for (&index, row) in indexes.iter().zip(rows) {
                 self.append_words(index as usize, row);

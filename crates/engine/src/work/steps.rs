@@ -60,7 +60,7 @@ pub fn run_step<S: StateSpace>(
         RoundStep::Seed => StepResult::Seed(round.send_start_states()?),
         RoundStep::Level(step) if level::is_narrow(round, input, *step) => {
             round.save_shards_if_due(input)?;
-            StepResult::Level(level::explore_narrow_levels(round, *step)?)
+            StepResult::Level(level::explore_narrow_levels(round, input, *step)?)
         }
         RoundStep::Level(step) => {
             let search = input.search;

@@ -153,6 +153,19 @@ fn wide_levels_keep_the_first_state_of_each_key_in_any_order_of_expansion() {
 }
 
 #[test]
+fn a_sole_owner_of_several_shards_ranks_as_a_sequential_search_does() {
+    let mut problem = create_viewed_problem(70);
+    let expected = Some(count_sequential_levels(&*problem.model));
+    for is_faulty in [false, true] {
+        (problem.hooks.enabled).extend(is_faulty.then_some(Hook::ReverseRanks));
+        let mut cluster = Cluster::new(&problem, 0);
+        cluster.add_member(|resources| resources.thread_count = 3);
+        let level_counts = cluster.finish_search().unwrap().level_counts;
+        assert_eq!(level_counts != expected, is_faulty);
+    }
+}
+
+#[test]
 fn a_level_that_exceeds_the_memory_is_ranked_in_slices() {
     let mut problem = create_viewed_problem(70);
     let expected = search_alone(&problem);

@@ -116,6 +116,12 @@ impl Geometry {
             & ((1 << (head[0] & MAX_SLOT_COUNT as u8)) - 1)
     }
 
+    /// Returns the first unused slot of `bucket`, which follows the bucket if that is full.
+    #[inline(always)]
+    pub fn get_free_slot(self, bytes: &[u8], bucket: usize) -> usize {
+        usize::from(bytes[bucket * self.bucket_bytes]) & MAX_SLOT_COUNT
+    }
+
     /// Compares the remainder and the tail.
     #[inline(always)]
     pub fn has_record<const REMAINDER: usize>(

@@ -102,12 +102,9 @@ impl QuotientedSet {
         let find_candidate = |bytes: &[u8], hash| {
             let bucket = geometry.find_bucket(hash);
             let matches = geometry.match_tag(bytes, bucket, hash);
-            // Without a match the candidate is slot 0.
-            (
-                bucket,
-                (matches | 1 << 16).trailing_zeros() as usize % 16,
-                matches != 0,
-            )
+            // Without a match the candidate is the slot that the record will get.
+            let slot = (matches | 1 << geometry.get_free_slot(bytes, bucket)).trailing_zeros();
+            (bucket, slot as usize, matches != 0)
         };
         for record in words.chunks_exact(length) {
             let (bucket, slot, _) = find_candidate(bytes, record[0]);
@@ -249,7 +246,12 @@ fn push_records<const REMAINDER: usize>(
     records: &[u64],
     overflowing: &mut Vec<u64>,
 ) {
-    for record in records.chunks_exact(geometry.shape.get_length()) {
+    let records = records.chunks_exact(geometry.shape.get_length());
+    // Records that were widened or converted come in no order.
+    for record in records.clone() {
+        geometry.prefetch_bucket(bytes, geometry.find_bucket(record[0]));
+    }
+    for record in records {
         if !geometry.push_record::<REMAINDER>(bytes, geometry.find_bucket(record[0]), record) {
             overflowing.push(geometry.shape.mixer.mix_value(!record[0]));
             overflowing.extend(&record[1..]);

@@ -4,7 +4,7 @@
 //! once for all markings. A row's vector is that of the previous row, corrected in the slots that differ.
 
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
-use fleetcheck_flat::run_vectorized;
+use fleetcheck_flat::{prefetch_element, run_vectorized};
 use fleetcheck_model::{Exponent, add_checksums, multiply_checksums, sum_terms};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -65,6 +65,21 @@ impl Vectors {
     #[inline(always)]
     fn get_blocks(&self, vector: Vector) -> &[Block] {
         &self.blocks[vector as usize..][..self.block_count]
+    }
+
+    /// Adds the first vector of each of `changes` to `sum`, and subtracts the second.
+    #[inline(always)]
+    fn apply_changes(&self, changes: &[[Vector; 2]], sum: &mut [Block]) {
+        for change in changes {
+            let [added, removed] = change.map(|it| self.get_blocks(it));
+            for ((Block(sum), Block(added)), Block(removed)) in
+                sum.iter_mut().zip(added).zip(removed)
+            {
+                *sum = std::array::from_fn(|lane| {
+                    (sum[lane].wrapping_add(added[lane])).wrapping_sub(removed[lane])
+                });
+            }
+        }
     }
 
     fn get_exponent(&self, vector: Vector, marking: usize) -> Exponent {
@@ -188,6 +203,9 @@ pub struct OrbitTerms {
     slots: Vec<SlotVectors>,
     /// The vector of what no slot holds, without the common exponent of the digest.
     constant: Vector,
+    /// For the rows of a batch, the vectors to add and to subtract, and the end of those of each row.
+    changes: Vec<[Vector; 2]>,
+    change_ends: Vec<usize>,
 }
 
 impl OrbitTerms {
@@ -254,6 +272,7 @@ impl OrbitTerms {
             constant: vectors.push_sum(&constants),
             vectors,
             slots,
+            ..Self::default()
         }
     }
 
@@ -286,28 +305,18 @@ impl OrbitTerms {
         vectors[code as usize]
     }
 
-    /// Replaces the vector of the previous code of `slot` in `sum` by that of `code`.
+    /// Appends the change from the previous code of `slot` to `code`, and starts loading its vector.
     #[inline(always)]
-    fn update_slot(
-        &mut self,
-        (codec, digest): (&ValueCodec, &Digest),
-        slot: usize,
-        code: u32,
-        sum: &mut [Block],
-    ) {
+    fn push_change(&mut self, (codec, digest): (&ValueCodec, &Digest), slot: usize, code: u32) {
         let vector = match self.slots[slot].vectors.get(code as usize) {
             Some(&vector) if vector != UNKNOWN_VECTOR => vector,
             _ => self.add_code(codec, digest, slot, code),
         };
-        let previous = std::mem::replace(&mut self.slots[slot].current, vector);
-        let [added, removed] = [vector, previous].map(|it| self.vectors.get_blocks(it));
-        for ((Block(sum), Block(added)), Block(removed)) in sum.iter_mut().zip(added).zip(removed) {
-            *sum = std::array::from_fn(|lane| {
-                sum[lane]
-                    .wrapping_add(added[lane])
-                    .wrapping_sub(removed[lane])
-            });
+        for block in 0..self.vectors.block_count {
+            prefetch_element(&self.vectors.blocks, vector as usize + block);
         }
+        let previous = std::mem::replace(&mut self.slots[slot].current, vector);
+        self.changes.push([vector, previous]);
     }
 
     /// Returns the sum, over the markings of `digest` and the rows of `batch`, of a term times the row's entry of `orbit_sizes`.
@@ -326,14 +335,14 @@ impl OrbitTerms {
         if vector_count == 0 || vector_count > MAX_VECTOR_COUNT + 32 * self.slots.len() {
             *self = Self::new(codec, digest);
         }
-        let mut sum = self.vectors.get_blocks(self.constant).to_vec();
+        self.changes.clear();
+        self.change_ends.clear();
         for slot in 0..self.slots.len() {
             self.slots[slot].current = ZERO_VECTOR;
-            self.update_slot(
+            self.push_change(
                 (codec, digest),
                 slot,
                 layout.slots[slot].get_code(previous_row),
-                &mut sum,
             );
         }
         let word_count = match PlantedFault::IgnoredExtension.is_planted() {
@@ -343,8 +352,7 @@ impl OrbitTerms {
         run_vectorized(
             #[inline(always)]
             || {
-                let mut checksum = 0;
-                for (row, orbit_size) in batch.iterate_rows().zip(orbit_sizes) {
+                for row in batch.iterate_rows() {
                     for word in 0..word_count {
                         let mut changes = row[word] ^ previous_row[word];
                         while changes != 0 {
@@ -352,10 +360,19 @@ impl OrbitTerms {
                                 layout.bit_slots[64 * word + changes.trailing_zeros() as usize];
                             changes &= !mask;
                             let code = layout.slots[slot as usize].get_code(row);
-                            self.update_slot((codec, digest), slot as usize, code, &mut sum);
+                            self.push_change((codec, digest), slot as usize, code);
                         }
                     }
                     previous_row = row;
+                    self.change_ends.push(self.changes.len());
+                }
+                let mut sum = self.vectors.get_blocks(self.constant).to_vec();
+                let (mut checksum, mut start) = (0, 0);
+                for (&end, orbit_size) in self.change_ends.iter().zip(orbit_sizes) {
+                    (self.vectors).apply_changes(
+                        &self.changes[std::mem::replace(&mut start, end)..end],
+                        &mut sum,
+                    );
                     let exponents = &cast_slice(&sum)[..digest.markings.len()];
                     let weight = orbit_size as u128 * (1 << 64 | 1);
                     checksum =

@@ -3,7 +3,7 @@
 
 use std::hint::select_unpredictable;
 
-use fleetcheck_flat::{run_vectorized, specialize_constant};
+use fleetcheck_flat::{prefetch_element, run_vectorized, specialize_constant};
 
 use crate::buffer::reserve_buffer;
 use crate::tables::RowBatch;
@@ -109,6 +109,8 @@ impl KeyFilter {
 pub struct RecentRows {
     /// Each entry holds a row that was inserted, unless there are no entries.
     words: Vec<u64>,
+    /// By row of a batch, the index of its entry in `words`.
+    starts: Vec<usize>,
     pub policy: FilterPolicy,
 }
 
@@ -128,14 +130,20 @@ impl RecentRows {
             count = 1;
         }
         let (words, first_row) = (&mut self.words[..], count);
+        let starts = reserve_buffer(&mut self.starts, batch.count_rows());
         run_vectorized(
             #[inline(always)]
             || {
                 specialize_constant!(stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 => {
                     let stride = if STRIDE == 0 { stride } else { STRIDE };
-                    for row in batch.words[first_row * stride..].chunks_exact(stride) {
-                        let index = (hash_row(row.iter().copied()) >> (64 - width)) as usize;
-                        let entry = &mut words[index * stride..][..stride];
+                    let rows = batch.words[first_row * stride..].chunks_exact(stride);
+                    for (row, start) in rows.clone().zip(&mut *starts) {
+                        *start = (hash_row(row.iter().copied()) >> (64 - width)) as usize * stride;
+                        prefetch_element(words, *start);
+                        prefetch_element(words, *start + stride - 1);
+                    }
+                    for (row, &start) in rows.zip(&*starts) {
+                        let entry = &mut words[start..][..stride];
                         let difference = row.iter().zip(&*entry).fold(0, |bits, (left, right)| bits | left ^ right);
                         entry.copy_from_slice(row);
                         output[count * stride..][..stride].copy_from_slice(row);

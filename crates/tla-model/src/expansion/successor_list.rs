@@ -92,7 +92,7 @@ impl Successors {
         rejected.count += results.len();
         let (transitions, rows) = self.get_suffix(start);
         let (other_transitions, other_rows) = rejected.get_suffix(first_rejected);
-        specialize_constant!(stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 => {
+        specialize_constant!(stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 => {
             let stride = if STRIDE == 0 { stride } else { STRIDE };
             for (index, &result) in results.iter().enumerate() {
                 let words = index * stride..(index + 1) * stride;

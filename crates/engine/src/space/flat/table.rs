@@ -89,6 +89,20 @@ impl StateTable {
         }
     }
 
+    /// See [`LeastRows::merge_indexed_rows`].
+    pub fn merge_indexed_entries<'a>(
+        &mut self,
+        entries: Rows<&'a [u64]>,
+        key_length: usize,
+        buffers: (&mut LeastRowScratch, &'a mut Vec<u64>),
+    ) -> Rows<&'a [u64]> {
+        let (rows, tally) = (
+            &mut self.open_level.least_entries,
+            &mut self.insertion_tally,
+        );
+        rows.merge_indexed_rows(entries, key_length, tally, buffers)
+    }
+
     /// Like `append_entries`, but keeps the least origin for each key of the open level.
     pub fn append_least_entries(
         &mut self,
@@ -137,6 +151,7 @@ impl StateTable {
             least_entries,
             ..
         } = std::mem::take(&mut self.open_level);
+        self.open_level.least_entries = LeastRows::new(least_entries.get_row_count());
         if entries.is_empty() {
             entries = least_entries.into_words();
         }

@@ -7,3 +7,4 @@ Members that share the states evenly are compared with each other, and are not a
 
 Idle members do give evidence if they take random walks, since those use all their threads. The share of a core that the median one gets now stands for the successor's, and the owner wastes only
 what that would gain. Without walks, as with under 512 MiB of memory, the first eviction remains. A probe that spins for the purpose was not built: it would load machines that are overloaded already.
+My first version also counted owners that wait at a barrier. Their walks get only 5% of the time, so a member with a tenth of a core seemed the fastest, and stayed.

@@ -189,9 +189,14 @@ impl StragglerDetector {
         );
         let slow_round_trip = (find_median(all().map(get_round_trip)) * SLOW_ROUND_TRIP_FACTOR)
             .max(MIN_SLOW_ROUND_TRIP_SECONDS);
-        let walking_cores = find_median(all().filter_map(Samples::count_idle_cores));
-        let successor_cores = (median_cores == 0.0 && walking_cores >= MIN_WALKING_CORES)
-            .then_some(walking_cores.min(1.0));
+        // A member with states takes few walks, even while it waits.
+        let get_walking_cores = |samples: &Samples| {
+            let has_no_states = samples.last.owned_state_count == 0;
+            (samples.count_idle_cores().filter(|_| has_no_states)).unwrap_or(0.0)
+        };
+        let walking_cores = find_median(all().map(get_walking_cores));
+        let successor_cores =
+            (walking_cores >= MIN_WALKING_CORES).then_some(walking_cores.min(1.0));
         let effects = self.measure_effects();
         let measure_share = |(&worker, samples): (&WorkerId, &Samples)| {
             // A silent member is left to the heartbeat timeout.
@@ -241,6 +246,15 @@ mod tests {
     }
 
     fn run_sole_owner(detector: &mut StragglerDetector, cores: f64, idle_cores: f64) -> bool {
+        run_awaited_member(detector, cores, (idle_cores, 0))
+    }
+
+    /// Each of the other members uses `idle_cores`, and owns `state_count` states.
+    fn run_awaited_member(
+        detector: &mut StragglerDetector,
+        cores: f64,
+        (idle_cores, state_count): (f64, u128),
+    ) -> bool {
         let interval = Duration::from_millis(500);
         let status = RunStatus {
             member_count: 16,
@@ -256,6 +270,7 @@ mod tests {
                     metrics.owned_state_count = 1000;
                 } else {
                     (metrics.wait_time, metrics.cpu_time) = (now, now.mul_f64(idle_cores));
+                    metrics.owned_state_count = state_count;
                     waits.push(NeighborWait {
                         node: 0,
                         stage: 0,
@@ -290,6 +305,12 @@ mod tests {
         for idle_cores in [0.05, 0.1, 0.12] {
             assert!(!is_sole_owner_evicted(0.1, idle_cores), "{idle_cores}");
         }
+    }
+
+    #[test]
+    fn the_few_walks_of_owners_that_wait_do_not_excuse_a_slow_member() {
+        let detector = &mut StragglerDetector::new(Duration::ZERO);
+        assert!(run_awaited_member(detector, 0.1, (0.05, 1000)));
     }
 
     #[test]

@@ -50,6 +50,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Learned relations](design/learned-relations.md) | TLA+ reaches sets through the decision trees of its evaluator |
 | [Factored trees](design/factored-trees.md) | Each assignment has a subtree of its own, and a witness is tested only on the trees that lack it |
 | [Shared subtrees](design/shared-subtrees.md) | Assignments with equal arguments share one subtree, and steps are counted without their writes. |
+| [Value trees](design/value-trees.md) | A `UNION`, a `Cardinality` or a refinement mapping is learned once, and a path continues by its value. |
 | [Declared symmetries](design/declared-symmetries.md) | A TLA+ `SYMMETRY` is proved or watched, and sets count its orbits on any layout |
 | [Frozen variables](design/frozen-variables.md) | A `VIEW` that hides only unread variables is replaced by keeping them constant |
 | [Fair rules](design/fair-rules.md) | On sets, a fair action gets rules of its own, and an action constraint divides each rule |

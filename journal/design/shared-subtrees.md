@@ -38,11 +38,11 @@ A shared subtree that grows changes all its parents, although no new state passe
 
 ## Soundness
 
-The body has no free local but its arguments, no prime, and no call that can read the registers of its caller. It is evaluated as if the path had read nothing, and what it reads is unread again afterwards.
+The body has no free local but its arguments, no prime [but its arguments](value-trees.md), and no call that can read the registers of its caller. It is evaluated as if the path had read nothing, and what it reads is unread again afterwards.
 So its subtree is a function of the key and the state, and the rest of the path does not depend on whether it was evaluated or found.
 
-An argument is a value or an unread part of the state. The evaluator treats symbolic sets and pointwise functions by their form, so those stay in the body. Replacing any other subexpression by its value keeps a successful result.
-An argument may be unneeded, so it is a speculation: it has a budget, and reveals no mistake. If it has an evaluation error or is composed of parts, the item gets a subtree of its own. Any failure of
+An argument is a value, an unread part of the state, or a function or set that is composed of those. The evaluator treats symbolic sets and pointwise functions by their form, so those stay in the body. Replacing any other subexpression by its value keeps a successful result.
+An argument may be unneeded, so it is a speculation: it has a budget, and reveals no mistake. If it has an evaluation error or another lazy form, the item gets a subtree of its own. Any failure of
 the body leads to the fallback of [its assignment](factored-trees.md), which evaluates the original expression.
 
 `tests/differential/shared_trees.rs` compares 1,000 random specifications with the interpreter in every state, and the learned rules of 657 of them with the evaluator. Of the first 40, a key without its last argument makes

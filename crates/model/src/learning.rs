@@ -28,14 +28,18 @@ pub enum Selector {
     Occupancy(Range<u32>),
     /// The sum of the weights of the codes of the fields from the given one on. The weights are by field and code.
     Sum(u32, Arc<[Vec<u32>]>),
+    /// The [`DecisionTree::Value`] that a tree reaches. An enclosing [`DecisionTree::Assignment`] has it as its nested tree.
+    Value(SharedTree),
 }
 
 impl Selector {
+    /// Returns the fields that it reads without a tree.
     pub fn get_fields(&self) -> Range<u32> {
         match self {
             Self::Code(field) => *field..field + 1,
             Self::Occupancy(fields) => fields.clone(),
             Self::Sum(first, weights) => *first..first + weights.len() as u32,
+            Self::Value(_) => 0..0,
         }
     }
 }
@@ -61,6 +65,8 @@ pub enum DecisionTree {
     Assignment([SharedTree; 3]),
     /// Like [`Self::Step`], within the nested tree of an [`Self::Assignment`].
     Writes(Vec<(u32, u32)>),
+    /// A code for the value of an expression, within the tree of a [`Selector::Value`].
+    Value(u32),
 }
 
 /// A tree that is compared by its address. A learner gives equal trees one address, also in later exports.

@@ -32,6 +32,14 @@ pub enum PlantedFault {
     InheritedRead,
     /// The key of a shared tree lacks its last argument.
     MissingArgument,
+    /// The key of a shared tree lacks its last primed variable.
+    MissingPrimedArgument,
+    /// A fold skips a cell if its filter rejects the first element that the cell can hold.
+    UntestedOperand,
+    /// A fold starts again after its earlier operands have failed.
+    IgnoredFoldFailure,
+    /// The image of a set keeps the content of every second cell.
+    UnmappedCell,
     /// A state counts as unchanged by a permutation whatever it does to the first two elements of a set.
     UnrelatedElement,
     /// A permutation leaves the extensions of slots, or the flags of large sets, where they are.

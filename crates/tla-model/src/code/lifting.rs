@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use fleetcheck_tla::Builtin;
 use rustc_hash::FxHashMap;
 
 use super::access_path::{AccessPath, Operand};
@@ -18,6 +19,8 @@ pub struct LiftedExpression {
     pub arguments: Vec<Code>,
     /// The registers that are free in the expression.
     pub free_registers: BTreeSet<Register>,
+    /// The variables whose primed values `body` reads.
+    pub primed_variables: BTreeSet<usize>,
 }
 
 struct Lifter<'a> {
@@ -25,27 +28,33 @@ struct Lifter<'a> {
     /// By node. A deferred expression uses its register, which a scope binds.
     free_registers: FxHashMap<*const Node, BTreeSet<Register>>,
     bound_registers: BTreeSet<Register>,
+    primed_variables: BTreeSet<usize>,
     bodies: FxHashMap<*const Node, Code>,
     arguments: Vec<Code>,
 }
 
-/// Returns `None` if `expression` has primes, or a call that may read the registers of its caller.
+/// Returns `None` if `expression` has a composition, or a call that may read the registers of its caller.
 pub fn lift_expression(routines: &Routines, expression: &Node) -> Option<LiftedExpression> {
-    (!expression.facts.has_primes).then_some(())?;
     let mut lifter = Lifter {
         routines,
         free_registers: FxHashMap::default(),
         bound_registers: BTreeSet::new(),
+        primed_variables: BTreeSet::new(),
         bodies: FxHashMap::default(),
         arguments: Vec::new(),
     };
     let free_registers = lifter.list_free_registers(expression)?;
+    // The primes under `ENABLED` are not those of the step.
+    if !expression.facts.has_primes {
+        lifter.primed_variables.clear();
+    }
     free_registers
         .is_disjoint(&lifter.bound_registers)
         .then_some(())?;
     Some(LiftedExpression {
         body: lifter.rebuild_node(expression),
         arguments: lifter.arguments,
+        primed_variables: lifter.primed_variables,
         free_registers,
     })
 }
@@ -65,6 +74,15 @@ impl Lifter<'_> {
                 Vec::new()
             }
             NodeKind::Call(index, _) if !self.routines.functions[*index].is_pure => return None,
+            NodeKind::Builtin(Builtin::Compose, _) => return None,
+            NodeKind::Primed(variable) => {
+                self.primed_variables.insert(*variable);
+                Vec::new()
+            }
+            NodeKind::Unchanged(variables, _) | NodeKind::Changed(variables) => {
+                self.primed_variables.extend(variables);
+                Vec::new()
+            }
             NodeKind::Scope(bound, _) | NodeKind::HigherOrder(_, bound, ..) => bound.clone(),
             NodeKind::Binder(_, bounds, _) => Vec::from_iter(bounds.iter().map(|it| it.0)),
             NodeKind::Except(_, updates) => Vec::from_iter(updates.iter().map(|it| it.old_value)),

@@ -4,26 +4,26 @@
 //! The leaves of the subtree hold the writes to `x`. If it fails in a state, the action continues in a *fallback*
 //! subtree that evaluates `e` inline, so failures have the order that they have without this module.
 //!
-//! Paths on which an item of `e` has equal arguments share its subtree. See `journal/design/shared-subtrees.md`.
+//! Paths on which an item of `e` has equal arguments [share](super::sharing) its subtree.
 
 use std::sync::Arc;
 
 use fleetcheck_tla::Binder;
-use rustc_hash::FxHashMap;
 
+use super::Evaluator;
+use super::binders::may_keep_element;
 use super::branches::{run_branch, run_branches};
 use super::calls::run_in_registers;
-use super::speculation::Optimization;
+use super::sharing::{LeafKind, record_shared};
 use super::validation::evaluate_validated;
-use super::{Evaluator, OptimizationSet};
-use crate::code::lifting::{LiftedExpression, lift_expression};
 use crate::code::{Code, Node, NodeKind};
 use crate::fault::{Fallible, Fault};
 use crate::layout::{Layout, ShapeKind};
-use crate::lazy::{record_writes, run_without_reads};
+use crate::lazy::cells::find_cells;
+use crate::lazy::record_writes;
 use crate::memo::Stamp;
 use crate::planted::PlantedFault;
-use crate::value::Value;
+use crate::value::{Value, sets};
 
 /// An assignment whose value the current path has not computed. A branch that reads the primed variable evaluates
 /// `expression` again, in the same environment.
@@ -35,11 +35,6 @@ pub(super) struct FactoredAssignment {
     primed: Vec<Value>,
     value: (Value, Stamp),
 }
-
-/// By the address of an expression, the shape that it is assigned to, and what else selects the queries of an evaluation.
-/// The number of an entry is part of the keys of its shared trees.
-pub(super) type SharedExpressions =
-    FxHashMap<(usize, usize, OptimizationSet), (usize, Option<Arc<LiftedExpression>>)>;
 
 /// Records `variable' = expression` in a subtree, and calls `resume` with the placeholder for its value.
 /// Returns `None` if the caller must evaluate `expression` on the current path.
@@ -129,76 +124,50 @@ fn record_item(
     node: &Node,
 ) -> Fallible<()> {
     let record = |evaluator: &mut Evaluator, node: &Node| {
+        if record_cell_images(evaluator, layout, shape, node)? {
+            return Ok(());
+        }
         let value = evaluate_validated(evaluator, node)?;
         record_value(evaluator, layout, shape, value)
     };
-    let Some((number, lifted)) = find_shared_expression(evaluator, layout, shape, node) else {
-        return record(evaluator, node);
-    };
-    let Some(mut arguments) = evaluate_arguments(evaluator, &lifted)? else {
-        return record(evaluator, node);
-    };
-    let mut registers = evaluator.registers.clone();
-    registers.extend(arguments.iter().map(|&it| (it, Stamp::default())));
-    arguments.pop_if(|_| PlantedFault::MissingArgument.is_planted());
-    let cell = (evaluator.reader.recorder).link_shared_tree((number, arguments));
-    let record_body = |evaluator: &mut Evaluator| {
-        run_branch(evaluator, Some(cell), |evaluator| {
-            (evaluator.reader.recorder.forest.shared_trees.grown_cells).push(cell);
-            run_in_registers(evaluator, &registers, |it| record(it, &lifted.body))
-        })
-    };
-    match PlantedFault::InheritedRead.is_planted() {
-        true => record_body(evaluator),
-        false => run_without_reads(evaluator, record_body),
-    }
+    record_shared(evaluator, node, LeafKind::Writes(shape), &record)
 }
 
-fn find_shared_expression(
+/// If `node` maps the elements of `shape`, a set with cells, records it with one branch per cell and returns true.
+/// A branch overflows if an image belongs to another cell.
+fn record_cell_images(
     evaluator: &mut Evaluator,
     layout: &Layout,
     shape: usize,
     node: &Node,
-) -> Option<(usize, Arc<LiftedExpression>)> {
-    // The second step of a composition has other variables.
-    let is_in_state = || {
-        (evaluator.variables.iter().zip(&layout.roots))
-            .all(|(&it, &root)| it == Value::from_part(root))
+) -> Fallible<bool> {
+    let cells = find_cells(&evaluator.reader, Value::from_part(shape)).filter(|it| it.is_set);
+    let (Some(cells), NodeKind::Binder(Binder::Map, bounds, body)) = (cells, &node.kind) else {
+        return Ok(false);
     };
-    (node.facts.reads_state && !evaluator.reader.recorder.is_speculating && is_in_state())
-        .then_some(())?;
-    let (expressions, routines) = (&mut evaluator.shared_expressions, &evaluator.routines);
-    let key = (
-        std::ptr::from_ref(node).addr(),
-        shape,
-        evaluator.disabled_optimizations,
-    );
-    let next_number = expressions.len();
-    let (number, lifted) = (expressions.entry(key))
-        .or_insert_with(|| (next_number, lift_expression(routines, node).map(Arc::new)));
-    Some((*number, lifted.clone()?))
-}
-
-/// Returns `None` unless each argument is a value or a part of the state, which mean the same on every path.
-fn evaluate_arguments(
-    evaluator: &mut Evaluator,
-    lifted: &LiftedExpression,
-) -> Fallible<Option<Vec<Value>>> {
-    let is_by_name = |&register: &usize| evaluator.registers[register].0.to_thunk().is_some();
-    if lifted.free_registers.iter().any(is_by_name) {
-        return Ok(None);
+    let [(register, set)] = &bounds[..] else {
+        return Ok(false);
+    };
+    if may_keep_element(body, *register)
+        || evaluator.evaluate_lazily(set)? != Value::from_part(shape)
+    {
+        return Ok(false);
     }
-    let result = evaluator.run_speculation(Optimization::SharedTrees, |evaluator| {
-        let values = lifted.arguments.iter().map(|argument| {
-            let value = evaluator.evaluate_lazily(argument)?;
-            Ok((!value.is_lazy() || value.to_part().is_some()).then_some(value))
-        });
-        values.collect()
-    });
-    match result {
-        Some(Err(fault)) if evaluator.is_recoverable(fault) => Ok(None),
-        result => result.unwrap_or(Ok(None)),
-    }
+    let cell_count = cells.count_cells(&evaluator.reader);
+    run_branches(evaluator, cell_count, |evaluator, index| {
+        let old = cells.read_cell(&mut evaluator.reader, index)?;
+        let Some(&element) = evaluator.get_store().get_items(old).first() else {
+            return Ok(());
+        };
+        let image = evaluator.bind_register(*register, element, |it| it.evaluate(body))?;
+        if image == element || index % 2 == 1 && PlantedFault::UnmappedCell.is_planted() {
+            return Ok(());
+        }
+        let new = sets::create_singleton(evaluator.get_store(), image);
+        let cell_shape = cells.get_cell_shape(&evaluator.reader, index);
+        record_value(evaluator, layout, cell_shape, new)
+    })?;
+    Ok(true)
 }
 
 /// Records the writes that give `shape` the lazy `value`, with one branch per changed item.

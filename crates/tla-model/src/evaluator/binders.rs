@@ -409,7 +409,7 @@ pub(super) fn evaluate_domain(evaluator: &mut Evaluator, bounds: &Bounds) -> Fal
 }
 
 /// Whether `body` is a conditional with `register` as a branch.
-fn may_keep_element(body: &Node, register: Register) -> bool {
+pub(super) fn may_keep_element(body: &Node, register: Register) -> bool {
     match &body.kind {
         NodeKind::Scope(_, inner) | NodeKind::Deferred(_, inner) => {
             may_keep_element(inner, register)

@@ -1,7 +1,8 @@
 //! One small function per kind of node, which the node points to.
 
-use fleetcheck_tla::Builtin;
+use fleetcheck_tla::{Binder as BinderKind, Builtin};
 
+use super::aggregates::evaluate_aggregate;
 use super::application::apply_function;
 use super::mistakes::Mistake;
 use super::summaries::{is_summary, read_summary};
@@ -67,19 +68,31 @@ pub fn select_handler(kind: &NodeKind) -> Handler {
             result.unwrap_or_else(|| evaluate_application(evaluator, node))
         },
         Builtin(fleetcheck_tla::Builtin::Apply, _) => evaluate_application,
+        Builtin(fleetcheck_tla::Builtin::Cardinality, _) => |evaluator, node| {
+            evaluate_aggregate(
+                evaluator,
+                node,
+                select_common_handler(fleetcheck_tla::Builtin::Cardinality),
+            )
+        },
+        Builtin(fleetcheck_tla::Builtin::BigUnion, _) => |evaluator, node| {
+            evaluate_aggregate(
+                evaluator,
+                node,
+                select_common_handler(fleetcheck_tla::Builtin::BigUnion),
+            )
+        },
         Builtin(builtin, _) => select_common_handler(*builtin),
         HigherOrder(..) => {
-            create_handler!(evaluator, HigherOrder(builtin, registers, body, operands) => {
-                binders::evaluate_higher_order(evaluator, *builtin, registers, body, operands)
-            })
+            |evaluator, node| evaluate_aggregate(evaluator, node, evaluate_higher_order)
         }
         Bag(..) => create_handler!(evaluator, Bag(operator, operands) => {
             bags::evaluate_operator(evaluator, *operator, operands)
         }),
-        Binder(..) => create_handler!(evaluator, Binder(binder, bounds, body) => {
-            evaluator.count_step()?;
-            binders::evaluate_binder(evaluator, *binder, bounds, body)
-        }),
+        Binder(BinderKind::Filter | BinderKind::Map | BinderKind::Choose, ..) => {
+            |evaluator, node| evaluate_aggregate(evaluator, node, evaluate_binder)
+        }
+        Binder(..) => evaluate_binder,
         Record(..) => create_handler!(evaluator, Record(domain, items) => {
             let start = evaluator.get_store().stack.len();
             for item in items {
@@ -96,10 +109,7 @@ pub fn select_handler(kind: &NodeKind) -> Handler {
             let function = evaluator.evaluate_lazily(function)?;
             updates.iter().try_fold(function, |function, update| apply_update(evaluator, function, update, 0))
         }),
-        Call(..) => create_handler!(evaluator, Call(function, arguments) => {
-            evaluator.count_step()?;
-            calls::call_function(evaluator, *function, arguments)
-        }),
+        Call(..) => |evaluator, node| evaluate_aggregate(evaluator, node, evaluate_call),
         Unchanged(..) => create_handler!(evaluator, Unchanged(variables, _) => {
             require(variables.iter().all(|&variable| evaluator.primed[variable] != Value::NONE))?;
             test_change(evaluator, variables).map(|is_changed| Value::from_boolean(!is_changed))
@@ -124,6 +134,30 @@ fn evaluate_application(evaluator: &mut Evaluator, node: &Node) -> Fallible<Valu
     apply_function(evaluator, &operands[0], &operands[1])
 }
 
+fn evaluate_higher_order(evaluator: &mut Evaluator, node: &Node) -> Fallible<Value> {
+    let NodeKind::HigherOrder(builtin, registers, body, operands) = &node.kind else {
+        unreachable!("the node has an operator argument");
+    };
+    binders::evaluate_higher_order(evaluator, *builtin, registers, body, operands)
+}
+
+fn evaluate_binder(evaluator: &mut Evaluator, node: &Node) -> Fallible<Value> {
+    let NodeKind::Binder(binder, bounds, body) = &node.kind else {
+        unreachable!("the node is a binder");
+    };
+    evaluator.count_step()?;
+    binders::evaluate_binder(evaluator, *binder, bounds, body)
+}
+
+fn evaluate_call(evaluator: &mut Evaluator, node: &Node) -> Fallible<Value> {
+    let NodeKind::Call(function, arguments) = &node.kind else {
+        unreachable!("the node is a call");
+    };
+    evaluator.count_step()?;
+    calls::call_function(evaluator, *function, arguments)
+}
+
+#[inline(always)]
 fn select_common_handler(builtin: Builtin) -> Handler {
     select_builtin_handler!(
         builtin,

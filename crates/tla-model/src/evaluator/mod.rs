@@ -1,6 +1,7 @@
 //! Evaluates compiled expressions on lazy values.
 
 pub mod actions;
+mod aggregates;
 mod application;
 mod assignments;
 mod asymmetries;
@@ -20,6 +21,7 @@ mod paths;
 pub mod predicates;
 mod probes;
 mod set_operators;
+mod sharing;
 mod speculation;
 mod summaries;
 mod text;
@@ -29,6 +31,7 @@ mod validation;
 pub use asymmetries::Asymmetries;
 pub use handlers::select_handler;
 pub use mistakes::MistakeLog;
+pub use sharing::check_action_property;
 pub use speculation::{BudgetPurpose, OptimizationSet};
 
 use std::sync::Arc;
@@ -81,7 +84,7 @@ pub struct Evaluator {
     calls: calls::Calls,
     /// Those whose placeholders may be in `primed`.
     factored_assignments: Vec<assignments::FactoredAssignment>,
-    shared_expressions: assignments::SharedExpressions,
+    shared_expressions: sharing::SharedExpressions,
     probes: probes::ProbeState,
     step: StepBuilder,
     /// The innermost nested condition, which is not recorded, is true.

@@ -85,7 +85,7 @@ impl Cells {
         .unwrap_or(cell)
     }
 
-    fn get_lazy_cell(self, reader: &StateReader, index: usize) -> Value {
+    pub(super) fn get_lazy_cell(self, reader: &StateReader, index: usize) -> Value {
         match self.start {
             Some(start) => reader.lazy_items[start + index],
             None => Value::from_part(self.get_cell_shape(reader, index)),

@@ -288,6 +288,38 @@ impl StateReader {
         self.finish_function(domain, start)
     }
 
+    /// Appends a prefix-free encoding of `value` that means the same in every evaluation. Returns false if it has none.
+    pub fn encode_lazy_value(&self, value: Value, output: &mut Vec<Value>) -> bool {
+        let Some(index) = value.to_lazy_value() else {
+            output.push(value);
+            return true;
+        };
+        let create_tag = Value::from_lazy_value;
+        match self.lazy_values[index] {
+            LazyValue::Function { domain, start } => {
+                output.extend([create_tag(0), domain]);
+                let length = self.inputs.codec.store.get_items(domain).len();
+                (self.lazy_items[start..][..length].iter())
+                    .all(|&item| self.encode_lazy_value(item, output))
+            }
+            LazyValue::Set(set) => {
+                output.extend([
+                    create_tag(1),
+                    Value::from_part(set.shape),
+                    set.added,
+                    set.removed,
+                ]);
+                true
+            }
+            LazyValue::Cells(cells) => {
+                output.extend([create_tag(2), Value::from_part(cells.shape)]);
+                (0..cells.count_cells(self))
+                    .all(|index| self.encode_lazy_value(cells.get_lazy_cell(self, index), output))
+            }
+            _ => false,
+        }
+    }
+
     fn add_lazy_value(&mut self, lazy_value: LazyValue) -> Value {
         self.lazy_values.push(lazy_value);
         Value::from_lazy_value(self.lazy_values.len() - 1)

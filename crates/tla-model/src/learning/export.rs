@@ -11,6 +11,7 @@ use crate::fault::{Fault, grow_stack};
 use crate::layout::{Bits, ValueCodec};
 use crate::memo::{Forest, Inputs, TreeNode};
 use crate::planted::PlantedFault;
+use crate::value::Value;
 
 /// The new trees between two checks of the memory limit.
 const POLL_INTERVAL: usize = 1 << 8;
@@ -93,23 +94,32 @@ fn list_weights(inputs: &Inputs, shape: usize) -> Arc<[Vec<u32>]> {
 
 /// The trees of all exports, without duplicates.
 #[derive(Default)]
-pub struct TreeInterner(FxHashSet<Arc<DecisionTree>>);
+pub struct TreeInterner {
+    trees: FxHashSet<Arc<DecisionTree>>,
+    /// The codes of [`DecisionTree::Value`].
+    value_codes: FxHashMap<Value, u32>,
+}
 
 impl TreeInterner {
     fn intern_tree(&mut self, tree: DecisionTree) -> SharedTree {
-        SharedTree(self.0.get(&tree).cloned().unwrap_or_else(|| {
-            if self.0.len().is_multiple_of(POLL_INTERVAL) {
+        SharedTree(self.trees.get(&tree).cloned().unwrap_or_else(|| {
+            if self.trees.len().is_multiple_of(POLL_INTERVAL) {
                 poll_memory();
             }
             let tree = Arc::new(tree);
-            self.0.insert(tree.clone());
+            self.trees.insert(tree.clone());
             tree
         }))
     }
 
+    fn intern_value(&mut self, value: Value) -> u32 {
+        let next_code = self.value_codes.len() as u32;
+        *self.value_codes.entry(value).or_insert(next_code)
+    }
+
     /// Forgets the trees that nothing else refers to.
     pub fn remove_unused_trees(&mut self) {
-        self.0.retain(|tree| Arc::strong_count(tree) > 1);
+        self.trees.retain(|tree| Arc::strong_count(tree) > 1);
     }
 }
 
@@ -133,6 +143,8 @@ pub struct Exporter<'a> {
     /// The cells of the shared trees that have grown since their last export, and their mask.
     pub grown_cells: FxHashSet<usize>,
     pub grown_mask: SharedTreeMask,
+    /// The cells of the shared trees that this exporter has brought up to date.
+    pub current_cells: FxHashSet<usize>,
     /// The shared trees that the current export has met.
     pub visited_mask: SharedTreeMask,
     /// The current subtree may have grown anywhere.
@@ -173,6 +185,8 @@ impl Exporter<'_> {
             TreeNode::Fault(_) => DecisionTree::Exit(Exit::Fatal),
             TreeNode::Step(step) => DecisionTree::Step(fields.list_writes(self.forest, step)),
             TreeNode::Writes(node) => DecisionTree::Writes(fields.list_writes(self.forest, node)),
+            TreeNode::Value(value) => DecisionTree::Value(self.interner.intern_value(value)),
+            TreeNode::ValueTree(cell) => self.export_value_tree(cell, hides_exits, states),
             TreeNode::Assignment(nested) => DecisionTree::Assignment(
                 [0, 1, 2]
                     .map(|part| self.export_tree(nested + part, hides_exits && part > 0, states)),
@@ -206,9 +220,7 @@ impl Exporter<'_> {
             }
             TreeNode::Fork(cells) if let mask @ 1.. = compute_mask(self.forest, cells.start) => {
                 self.visited_mask |= mask;
-                self.ignores_exports = self.grown_cells.remove(&cells.start);
-                let tree = self.export_tree(cells.start, hides_exits, &[]);
-                self.ignores_exports = false;
+                let tree = self.export_shared_tree(cells.start);
                 DecisionTree::Fork(Vec::from_iter(
                     (*tree != DecisionTree::Empty).then_some(tree),
                 ))
@@ -241,6 +253,39 @@ impl Exporter<'_> {
         self.visited_mask |= outer_mask;
         self.exported[cell] = Some(tree.clone());
         tree
+    }
+
+    /// A shared tree lies within a nested one, so its exits are not hidden. Only its first link exports it.
+    fn export_shared_tree(&mut self, cell: usize) -> SharedTree {
+        if let Some(tree) = &self.exported[cell]
+            && self.current_cells.contains(&cell)
+        {
+            self.visited_mask |= self.masks.get(&cell).copied().unwrap_or(0);
+            return tree.clone();
+        }
+        let has_grown = self.grown_cells.remove(&cell);
+        let has_outer_grown = std::mem::replace(&mut self.ignores_exports, has_grown);
+        let tree = self.export_tree(cell, false, &[]);
+        self.ignores_exports = has_outer_grown;
+        self.current_cells.insert(cell);
+        tree
+    }
+
+    fn export_value_tree(
+        &mut self,
+        cell: usize,
+        hides_exits: bool,
+        states: &[&[u64]],
+    ) -> DecisionTree {
+        let nested = self.export_tree(cell, false, states);
+        let mut cases = FxHashMap::<SharedTree, Vec<u32>>::default();
+        for (value, case_cell) in self.forest.list_value_cells(cell) {
+            let tree = self.export_tree(case_cell, hides_exits, states);
+            (cases.entry(tree).or_default()).push(self.interner.intern_value(value));
+        }
+        let switch = DecisionTree::Switch(Selector::Value(nested.clone()), sort_cases(cases));
+        let fallback = self.export_tree(cell + 1, hides_exits, states);
+        DecisionTree::Assignment([nested, self.interner.intern_tree(switch), fallback])
     }
 
     /// Codes with equal subtrees share a case. The cases ascend by their least code.
@@ -283,10 +328,14 @@ impl Exporter<'_> {
                 codes.or_default().extend(group.iter().map(|it| it.0));
             }
         }
-        let cases = cases.into_iter().map(|(tree, mut codes)| {
-            codes.sort_unstable();
-            (codes, tree)
-        });
-        cases.sorted_unstable_by_key(|case| case.0[0]).collect()
+        sort_cases(cases)
     }
+}
+
+fn sort_cases(cases: FxHashMap<SharedTree, Vec<u32>>) -> Vec<(Vec<u32>, SharedTree)> {
+    let cases = cases.into_iter().map(|(tree, mut codes)| {
+        codes.sort_unstable();
+        (codes, tree)
+    });
+    cases.sorted_unstable_by_key(|case| case.0[0]).collect()
 }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use fleetcheck_model::{
     CancellationToken, DecisionTree, DecisionTrees, Learner, LearningError, SharedTree, poll_memory,
 };
+use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::export::{Exporter, FieldTable, SharedTreeMask, TreeInterner, compute_mask};
@@ -63,6 +64,8 @@ pub struct TreeLearner {
     growth_states: Vec<Vec<u64>>,
     interner: TreeInterner,
     growth_count: u64,
+    /// By task.
+    evaluation_counts: Vec<usize>,
     traversal_count: u64,
     steps: Vec<u32>,
     frontier: Frontier,
@@ -98,6 +101,7 @@ impl TreeLearner {
             exported: Vec::new(),
             masks: FxHashMap::default(),
             growth_states: vec![Vec::new(); runner.task_work.len()],
+            evaluation_counts: vec![0; runner.task_work.len()],
             interner: TreeInterner::default(),
             frontier: Frontier::new(runner.evaluator.reader.inputs.codec.layout.clone()),
             template: runner.clone(),
@@ -396,6 +400,7 @@ impl Learner for TreeLearner {
     fn complete_trees(&mut self) {
         let has_new_codes = std::mem::take(&mut self.reached.has_grown);
         let result = (self.speculator.as_mut()).map(|speculator| {
+            speculator.completed_cells.clear();
             (0..self.has_failed.len()).try_for_each(|rule| {
                 let states = &mut self.growth_states[rule];
                 if has_new_codes || !states.is_empty() {
@@ -453,6 +458,7 @@ impl Learner for TreeLearner {
             grown_mask: (grown_cells.iter())
                 .fold(0, |mask, &it| mask | compute_mask(runner.get_forest(), it)),
             grown_cells,
+            current_cells: FxHashSet::default(),
             visited_mask: 0,
             ignores_exports: false,
             fields: &self.fields,
@@ -465,11 +471,22 @@ impl Learner for TreeLearner {
             let export_task = |task: usize| {
                 let hides_exits = self.has_failed.get(task) == Some(&false);
                 let states = std::mem::take(&mut self.growth_states[task]);
+                self.evaluation_counts[task] += states.len() / word_count;
                 let states = Vec::from_iter(states.chunks(word_count).filter(|_| !is_first));
                 exporter.export_tree(runner.get_root(task), hides_exits, &states)
             };
             list.map(export_task).collect()
         });
+        tracing::trace!(
+            counts = ?(self.evaluation_counts.iter().enumerate())
+                .map(|(task, &count)| (tasks.profile.get_task_label(task), count))
+                .into_grouping_map()
+                .sum()
+                .into_iter()
+                .k_largest_by_key(8, |it| it.1)
+                .collect_vec(),
+            "exported the trees, of which these formulas have needed the most evaluations"
+        );
         // No path leads to these at present.
         let (grown_cells, excluded_rules) = (exporter.grown_cells, tasks.excluded_rules.clone());
         let forest = &mut self.runner.evaluator.reader.recorder.forest;

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use itertools::Itertools;
+use rustc_hash::FxHashSet;
 
 use super::export::FieldTable;
 use crate::evaluator::BudgetPurpose;
@@ -26,6 +27,8 @@ pub struct Speculator {
     works: Vec<u64>,
     /// By rule, the evaluations that it may still have.
     budgets: Vec<usize>,
+    /// The cells of the shared trees that have been visited since this was last cleared.
+    pub completed_cells: FxHashSet<usize>,
 }
 
 /// An evaluation was cut off, so the caches of the evaluator may hold a partial result.
@@ -64,6 +67,7 @@ impl Speculator {
         Self {
             works: vec![0; rule_count],
             budgets: vec![1; rule_count],
+            completed_cells: FxHashSet::default(),
         }
     }
 
@@ -138,6 +142,24 @@ impl Walk<'_> {
                 fields if fields.len() == 1 => self.visit_query(node, fields.start as usize, 1),
                 _ => Ok(()),
             },
+            TreeNode::Fork(cells)
+                if (self
+                    .runner
+                    .get_forest()
+                    .shared_trees
+                    .find_number(cells.start))
+                .is_some()
+                    && !self.speculator.completed_cells.insert(cells.start) =>
+            {
+                Ok(())
+            }
+            TreeNode::ValueTree(nested) => {
+                self.visit_cell(nested)?;
+                let cases = self.runner.get_forest().list_value_cells(nested);
+                cases
+                    .into_iter()
+                    .try_for_each(|(_, cell)| self.visit_cell(cell))
+            }
             TreeNode::Fork(mut cells) => cells.try_for_each(|cell| self.visit_cell(cell)),
             TreeNode::Condition(test) => {
                 (test..test + 3).try_for_each(|cell| self.visit_cell(cell))

@@ -41,6 +41,9 @@ pub const CONDITION: u32 = 10;
 pub const COLLECTION_OPERAND: usize = 1;
 /// One with this operand is a [`Query::Bag`]: it has the shape, and a table from the list to a cell.
 pub const BAG_OPERAND: usize = 2;
+/// One with this operand is a *value tree*: it has the cell of a nested tree whose steps name values, the cell for any
+/// failure of that, and a table from the value to a cell.
+pub const VALUE_OPERAND: usize = 3;
 pub const STEP: u32 = 11;
 const SUMMARY: u32 = 12;
 /// The cell of a nested tree whose leaves are [`WRITES`], then the cells for when it succeeds and when it fails.

@@ -1,8 +1,10 @@
 //! Extends a decision tree while the evaluator runs.
 
+use super::edges::ensure_edge;
 use super::nodes::{EMPTY, FIRST_FAULT, STEP, UNKNOWN, WRITES};
 use super::{ElementList, EncodedStep, Forest, Inputs, Query, SharedTreeKey, StepBuilder, Stop};
 use crate::fault::{Fallible, Fault};
+use crate::value::Value;
 
 /// Marks the index of a step that is in no tree.
 const SCRATCH_FLAG: u32 = 1 << 31;
@@ -161,6 +163,20 @@ impl Recorder {
         self.cursor = Some(target);
         self.skip_known_path(inputs)?;
         [Ok(false), Ok(true), Err(Fault::Evaluation)][target - cell - 1]
+    }
+
+    /// Starts a value tree in a recorded evaluation, and returns the cell of its nested tree.
+    pub fn begin_value_tree(&mut self) -> usize {
+        (self.forest).follow_value_tree(self.cursor.expect("the evaluation is recorded"))
+    }
+
+    /// Continues after the value tree with the nested tree `cell`. Returns `None` if that has failed.
+    pub fn end_value_tree(&mut self, cell: usize, inputs: &Inputs) -> Fallible<Option<Value>> {
+        let value = (self.forest.find_value(cell, inputs, &mut self.steps))
+            .expect("the tree covers the state that it has learned");
+        let ensure_cell = |value: Value| ensure_edge(&mut self.forest.nodes, cell + 2, value.0);
+        self.cursor = Some(value.map_or(cell + 1, ensure_cell));
+        self.skip_known_path(inputs).map(|()| value)
     }
 
     /// Starts a collection, and returns the cell of its fork.

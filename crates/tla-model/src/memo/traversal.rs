@@ -73,6 +73,7 @@ impl Forest {
                     COLLECTION_OPERAND => {
                         self.follow_collected_elements(node + 1, inputs, steps, tracer)
                     }
+                    VALUE_OPERAND => self.follow_value(node + 1, inputs, steps),
                     BAG_OPERAND => self.follow_bag(node, inputs, tracer),
                     _ => self.test_condition(node + 1, inputs, steps, tracer),
                 },
@@ -158,6 +159,43 @@ impl Forest {
             steps.truncate(start);
         }
         Ok(())
+    }
+
+    /// Returns the value that the nested tree of a value tree names, or `None` if it fails.
+    /// Only the trees of a learner, which has no tracer, have value trees.
+    #[inline(never)]
+    pub(super) fn find_value(
+        &mut self,
+        cell: usize,
+        inputs: &Inputs,
+        steps: &mut Vec<u32>,
+    ) -> Result<Option<Value>, Stop> {
+        let step_count = steps.len();
+        let result = self.traverse(cell, inputs, steps);
+        let leaf = steps.drain(step_count..).next();
+        match result {
+            Err(Stop::Fault(_)) => Ok(None),
+            result => result.map(|()| {
+                Some(
+                    self.get_step(leaf.expect("a value tree has a leaf"))
+                        .get_element(),
+                )
+            }),
+        }
+    }
+
+    /// Returns the cell that the outcome of the nested tree of a value tree selects.
+    #[inline(never)]
+    fn follow_value(
+        &mut self,
+        cell: usize,
+        inputs: &Inputs,
+        steps: &mut Vec<u32>,
+    ) -> Result<usize, Stop> {
+        match self.find_value(cell, inputs, steps)? {
+            Some(value) => find_edge(&self.nodes, cell + 2, value.0).ok_or(Stop::Unknown),
+            None => Ok(cell + 1),
+        }
     }
 
     /// Returns the elements that the fork in `cell` names, or `None` if it has an evaluation error.

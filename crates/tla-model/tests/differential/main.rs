@@ -1,5 +1,6 @@
 //! Compares lowered models with the reference interpreter, state by state.
 
+mod aggregates;
 mod assignments;
 mod bags;
 mod bounds;

@@ -30,11 +30,11 @@ pub fn list_runs(
     runs
 }
 
-/// Returns a binary search for `value` among `runs`. It splits at the code with the most trailing
+/// Returns a binary search for `value` among `runs`, or any term without one. It splits at the code with the most trailing
 /// zeros, so that a new run changes only the terms on its own path.
 pub fn create_table(terms: &Terms, value: TermId, runs: &[(u32, TermId)]) -> TermId {
     let Some(split) = (1..runs.len()).max_by_key(|&index| runs[index].0.trailing_zeros()) else {
-        return runs[0].1;
+        return runs.first().map_or(TermId::FALSE, |run| run.1);
     };
     terms.create_select(
         terms.create_binary(Operator::Less, value, TermId::from_code(runs[split].0)),

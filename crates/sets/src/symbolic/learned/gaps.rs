@@ -11,8 +11,8 @@ use super::code_tables::{create_table, list_runs};
 use super::trees::{TreeCache, TreeTranslator};
 use crate::term::{Shape, TermId, Terms};
 
-/// The fields that a path has read, each with the reached codes that it allows.
-type Path = Vec<(u32, Vec<u32>)>;
+/// The fields and value trees on which a path has branched, each with the reached codes that it allows.
+type Path = Vec<(Selector, Vec<u32>)>;
 
 #[derive(Default)]
 pub struct GapTranslator {
@@ -54,7 +54,10 @@ impl GapTranslator {
             return is_unknown;
         }
         let fields = translator.cache.list_read_fields(tree);
-        let reads = (self.path.iter()).filter(|read| fields.contains(read.0 as usize));
+        let reads = (self.path.iter()).filter(|read| match &read.0 {
+            Selector::Value(nested) => translator.cache.list_read_fields(nested).is_subset(&fields),
+            selector => fields.contains(selector.get_fields().start as usize),
+        });
         let key = (tree.clone(), reads.cloned().collect());
         if let Some(&gap) = self.cache.get(&key) {
             return gap;
@@ -128,17 +131,14 @@ impl GapTranslator {
         cases: &[(Vec<u32>, SharedTree)],
     ) -> TermId {
         let (value, max_code) = translator.translate_selector(selector);
-        let (field, codes) = match *selector {
-            Selector::Code(field) => {
-                let read = self.path.iter().rfind(|read| read.0 == field);
-                (
-                    Some(field),
-                    read.map_or(&self.reached_codes[field as usize], |it| &it.1)
-                        .clone(),
-                )
-            }
-            Selector::Occupancy(_) | Selector::Sum(..) => (None, (0..=max_code).collect()),
+        let read = self.path.iter().rfind(|read| read.0 == *selector);
+        let codes = match (read, selector) {
+            (Some((_, codes)), _) => codes.clone(),
+            (_, &Selector::Code(field)) => self.reached_codes[field as usize].clone(),
+            (_, Selector::Value(nested)) => translator.translate_tree(nested).value_codes.clone(),
+            (_, Selector::Occupancy(_) | Selector::Sum(..)) => (0..=max_code).collect(),
         };
+        let is_on_path = matches!(selector, Selector::Code(_) | Selector::Value(_));
         if codes.is_empty() || !translator.charge_work(codes.len()) {
             return TermId::FALSE;
         }
@@ -150,9 +150,8 @@ impl GapTranslator {
                 .collect_vec();
             if !indexes.is_empty() {
                 let length = self.path.len();
-                (self.path).extend(
-                    field.map(|field| (field, indexes.iter().map(|&it| codes[it]).collect())),
-                );
+                let list_codes = || indexes.iter().map(|&it| codes[it]).collect();
+                (self.path).extend(is_on_path.then(|| (selector.clone(), list_codes())));
                 let gap = self.translate_tree(translator, tree);
                 self.path.truncate(length);
                 indexes.iter().for_each(|&index| gaps[index] = gap);

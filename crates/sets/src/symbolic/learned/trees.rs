@@ -37,6 +37,9 @@ pub struct Outcomes {
     pub alternatives: Vec<Alternative>,
     /// Those of the nested tree of an assignment, sorted by field. They are arbitrary where it exits.
     writes: Vec<Write>,
+    /// The code of the [`DecisionTree::Value`] that it reaches unless it exits, and in ascending order those that it can reach.
+    value: TermId,
+    pub value_codes: Vec<u32>,
 }
 
 impl Outcomes {
@@ -45,6 +48,8 @@ impl Outcomes {
         exits: [TermId::FALSE; 3],
         alternatives: Vec::new(),
         writes: Vec::new(),
+        value: TermId::FALSE,
+        value_codes: Vec::new(),
     };
 
     pub fn has_exit(&self, terms: &Terms) -> TermId {
@@ -87,6 +92,10 @@ impl TreeCache {
             return fields.clone();
         }
         let (mut fields, subtrees) = match &**tree {
+            DecisionTree::Switch(Selector::Value(nested), cases) => (
+                FixedBitSet::new(),
+                cases.iter().map(|case| &case.1).chain([nested]).collect(),
+            ),
             DecisionTree::Switch(selector, cases) => (
                 selector.get_fields().map(|field| field as usize).collect(),
                 cases.iter().map(|case| &case.1).collect(),
@@ -173,6 +182,9 @@ impl TreeTranslator<'_> {
                 writes: self.convert_writes(writes),
             }),
             DecisionTree::Writes(writes) => outcomes.writes = self.convert_writes(writes),
+            &DecisionTree::Value(code) => {
+                (outcomes.value, outcomes.value_codes) = (TermId::from_code(code), vec![code]);
+            }
             DecisionTree::Assignment(parts) => return self.translate_assignment(parts),
             DecisionTree::Switch(selector, cases) => return self.translate_switch(selector, cases),
             DecisionTree::Fork(branches) => {
@@ -248,6 +260,13 @@ impl TreeTranslator<'_> {
             &Selector::Code(field) => {
                 return (self.create_code(field), terms.get_position(field).max_code);
             }
+            Selector::Value(nested) => {
+                let outcomes = self.translate_tree(nested);
+                return (
+                    outcomes.value,
+                    outcomes.value_codes.last().copied().unwrap_or(0),
+                );
+            }
             Selector::Occupancy(_) => fields.len() as u32,
             Selector::Sum(_, weights) => weights.iter().flat_map(|it| it.iter().max()).sum(),
         };
@@ -266,6 +285,10 @@ impl TreeTranslator<'_> {
             .collect_vec();
         let get_codes =
             |case: usize, field| (*selector == Selector::Code(field)).then(|| &cases[case].0[..]);
+        let value_codes = match selector {
+            Selector::Value(nested) => Some(self.translate_tree(nested).value_codes.clone()),
+            _ => None,
+        };
         self.merge_cases(&outcomes, get_codes, |case_terms, default| {
             // Cases with the default term need no entry.
             let case_terms = case_terms.iter().filter(|it| Some(it.1) != default);
@@ -275,11 +298,20 @@ impl TreeTranslator<'_> {
             }
             let codes = case_terms
                 .flat_map(|&(case, term)| cases[case].0.iter().map(move |&code| (code, term)));
-            create_table(
-                terms,
-                value,
-                &list_runs(codes.sorted_unstable(), default, max_code),
-            )
+            let runs = match value_codes.as_ref().zip(default) {
+                // The codes of other expressions lie between those that can occur.
+                Some((value_codes, default)) => {
+                    let defaults = value_codes.iter().map(|&code| (code, default));
+                    let entries = codes.chain(defaults).sorted_by_key(|it| it.0);
+                    list_runs(
+                        entries.dedup_by(|left, right| left.0 == right.0),
+                        None,
+                        max_code,
+                    )
+                }
+                None => list_runs(codes.sorted_unstable(), default, max_code),
+            };
+            create_table(terms, value, &runs)
         })
     }
 
@@ -425,7 +457,15 @@ fn merge_cases<'a>(
         });
         merge_writes(writes.collect())
     };
+    let valued_cases = (successful_cases.clone()).filter(|(_, it)| !it.value_codes.is_empty());
+    let values = Vec::from_iter(valued_cases.clone().map(|(case, it)| (case, it.value)));
+    let value_codes = valued_cases.flat_map(|(_, it)| &it.value_codes).copied();
     Outcomes {
+        value: match values.is_empty() {
+            true => TermId::FALSE,
+            false => select(&values, None),
+        },
+        value_codes: value_codes.sorted_unstable().dedup().collect(),
         is_unknown: select_condition(&|it| it.is_unknown, TermId::TRUE),
         exits: std::array::from_fn(|exit| select_condition(&|it| it.exits[exit], TermId::FALSE)),
         alternatives: groups.values().flatten().map(merge_alternatives).collect(),

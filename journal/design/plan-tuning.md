@@ -96,3 +96,30 @@ First runs of release builds on one thread of a loaded machine, alternately, in 
 | `Notebook_three_documents` | not run | 2.9 to 7.2 in eight runs |
 
 `Notebook_symmetry` has not gained. It needs almost 4 s to reach sets, and then restarts up to three times, twice for plans whose step was only 1.13 and 1.16 times cheaper.
+
+## Keys of learned models
+
+`Notebook_large` needed 30M to 260M units of work in equal runs, and the slow ones had two causes. All figures are from a development build on one thread of a loaded machine.
+
+**No key.** The first probe of a learned model spends its budget on learning, and found 400 to 15,000 states. Below about 1,000 no counter had advanced, so there was no key, and the core was a prefix of messages that never occur.
+The search was then one closure, on one thread, and two such runs were unfinished after 20 and 30 s. `models/Commit.tla` with 864 permutations did the same for 70 s.
+
+| States on which the key is chosen | Work, in millions |
+|---|---|
+| Always the walks; the run with 120 had a tenth of the plan search | 29, 30, 39, 120, 231 |
+| Always the probe and the walks | 38, 40, 258 |
+| Always the probe and the first 12 steps of the walks | 33, 60, 85 |
+| **The probe, and the first steps of the walks only if that gives no key** | 33, 37, 43 |
+| The four budget counters, by hand | 35, 45, 51 |
+| The key for 16 threads | 79, 117, 121, with 150 to 231 versions instead of about 60 |
+
+**A key without `waves`.** Each run above 200M had the epoch and the owner, but not that counter. Most states have its last value, so it divides a diagram badly. But without it the first closures are large, and each of their versions
+saturates them again. The counter that the most guards read now joins the key of a learned model. Eight runs then took 6.1 to 11.6 processor seconds, where nine earlier ones with a key from the walks took 6.3 to 28.7.
+
+**No sample.** A first closure that exceeded the size of a sample left three tunings in a row without one, because the dive ended at its work limit. A tuning now takes the core's closure under an earlier version, and a probe keeps the closure of a visit that failed.
+The stall was seen once, on the specification of [value trees](value-trees.md). In the one similar run afterwards, each tuning had a sample.
+
+**Several threads.** Each thread that waited for the learner explored on its own, under the lock. Now only the one that publishes does. That was not timed alone.
+
+Sifting with static weights from 0.3 to 4 on four threads, and choosing by the measured step, gave steps within 1.4 times of each other, so it was not kept. Orders remain the larger source of spread: that specification of 1.7e11 orbits
+had found between 4e6 and 3e10 of them after 40 to 45 s, and one of 1.1e12 states took 15 to over 45 s.

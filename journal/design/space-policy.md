@@ -143,4 +143,7 @@ Without a probe, nothing spoke for sets while their first closure lasted. A tuni
 On several threads, a screening and a round each repeated the same probes, and each waited for the end of a flat level. On 4 threads, 1.8 and 2.1 s passed between the end of the preparation and the move. A tentative move has no
 screening: the round follows the level in which the preparation ends, which took 0.5 s. Each figure is one run on a loaded machine.
 
+Under a `SYMMETRY`, the rates of a learned model were divided by only the square root of the group's order. `models/Commit.tla` with 864 permutations left sets as slower after 14 s, and then returned to them on a probe that this
+overrated 29 times. Only the tentative move has that credit now. This follows from the logged rates; that run was not repeated on 32 threads.
+
 Rejected: letting the screening choose the final plan in the background. It has an eighth of the threads, and still waited for two levels.

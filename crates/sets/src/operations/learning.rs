@@ -60,14 +60,14 @@ fn extend_model(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult<bool
                 }
             }
         }
-        session.explore_states(&scope.tables.stop)?;
-        // The waiting threads learn their states too, so that one version serves all.
+        // The waiting threads learn their states too, so that one exploration and one version serve all.
         MutexGuard::bump(&mut session);
         let previous = scope.get_model();
         if adopt_latest_version(scope) {
             scope.local.learning_time += start.elapsed();
             continue;
         }
+        session.explore_states(&scope.tables.stop)?;
         if !is_probe {
             session.complete_trees();
         }

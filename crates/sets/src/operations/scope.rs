@@ -97,10 +97,10 @@ impl Memos {
         }
     }
 
-    /// Lists the last closure of each of the recent cores.
-    pub fn list_recent_closures(&self) -> Vec<(Labels, SetId)> {
-        let closures = self.recent_closures.lock().clone();
-        Vec::from_iter(closures.into_iter().rev().unique_by(|it| it.0.clone()))
+    /// Lists each of the recent cores with its closures under successive versions and arrivals, the last one last.
+    pub fn list_closure_histories(&self) -> Vec<(Labels, Vec<SetId>)> {
+        let histories = self.recent_closures.lock().iter().cloned().into_group_map();
+        Vec::from_iter(histories.into_iter().sorted_unstable())
     }
 
     /// Does nothing while another thread records one.

@@ -38,10 +38,26 @@ impl ClosureSample {
     }
 }
 
-/// Returns random closures of distinct cores that have at most `max_edge_count` edges together.
+/// Returns random closures of distinct cores that have at most `max_edge_count` edges together. If no last closure of
+/// a core is that small, it takes earlier ones, since a plan whose first closure is huge needs a tuning most.
 fn select_closures(tables: &Tables, max_edge_count: usize, seed: u64) -> Vec<(Labels, SetId)> {
-    let mut closures = tables.memos.list_recent_closures();
-    fastrand::Rng::with_seed(seed).shuffle(&mut closures);
+    let mut histories = tables.memos.list_closure_histories();
+    fastrand::Rng::with_seed(seed).shuffle(&mut histories);
+    loop {
+        let closures = (histories.iter()).map(|(core, sets)| (core.clone(), sets[sets.len() - 1]));
+        let selected = retain_fitting_closures(tables, closures.collect(), max_edge_count);
+        if !selected.is_empty() || histories.iter().all(|it| it.1.len() == 1) {
+            return selected;
+        }
+        (histories.iter_mut()).for_each(|(_, sets)| sets.truncate(sets.len().div_ceil(2)));
+    }
+}
+
+fn retain_fitting_closures(
+    tables: &Tables,
+    mut closures: Vec<(Labels, SetId)>,
+    max_edge_count: usize,
+) -> Vec<(Labels, SetId)> {
     let (mut edge_count, mut visited_count) = (0, 0);
     let mut selected = FxHashSet::from_iter([SetId::UNIT]);
     closures.retain(|&(_, set)| {

@@ -23,14 +23,18 @@ const MAX_EFFICIENT_THREAD_COUNT: usize = 24;
 /// A key must make at least this many members faster than one.
 const MIN_KEY_MEMBER_COUNT: usize = 16;
 
-/// Returns the fields of the key that suits `thread_count` threads, if one divides the work well.
-pub fn select_key(probe: &mut Probe, thread_count: Option<usize>) -> Option<Vec<u32>> {
+/// Returns the fields of the key that suits `thread_count` threads, if one divides the states of `probe` and `states` well.
+pub fn select_key(
+    probe: &mut Probe,
+    states: &[&[u64]],
+    thread_count: Option<usize>,
+) -> Option<Vec<u32>> {
     let thread_count = thread_count?;
     let estimate_time = |step: &KeyStep, count: usize| {
         step.duplication / count as f64 + SERIAL_SLICE_COUNT * step.slice_share
     };
     let member_count = thread_count.max(MIN_KEY_MEMBER_COUNT);
-    let steps = probe.rank_key_fields(0.1 / SERIAL_SLICE_COUNT / member_count as f64);
+    let steps = probe.rank_key_fields(states, 0.1 / SERIAL_SLICE_COUNT / member_count as f64);
     tracing::debug!(?steps, "ranked the fields of a key");
     (steps.iter()).find(|step| estimate_time(step, member_count) < 1.0)?;
     let thread_count = thread_count.min(thread_count.midpoint(MAX_EFFICIENT_THREAD_COUNT));

@@ -7,9 +7,9 @@ use itertools::Itertools;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use super::affinity::list_guard_fields;
-use crate::SetId;
+use super::affinity::{list_fields, list_guard_fields};
 use crate::operations::Tables;
+use crate::{SetId, SymbolicModel};
 
 /// A field with more codes than this is no candidate.
 const MAX_CODE_COUNT: usize = 32;
@@ -166,17 +166,40 @@ struct Candidate {
     cost: f64,
 }
 
-/// Returns the fields that no cycle changes and that have few codes, the narrowest first.
+/// Whether `field` has few codes, and no cycle changes it.
+fn is_candidate(model: &SymbolicModel, field: u32) -> bool {
+    (model.terms.get_position(field).max_code as usize) < MAX_CODE_COUNT
+        && (model.estimate_cycle_classes()).is_frozen(&model.fields[field as usize])
+}
+
+/// Returns the candidate that the most guards read, among those whose new code is always a function of the old one.
+pub fn find_main_counter(model: &SymbolicModel) -> Option<u32> {
+    let writes = (model.rules.iter().flat_map(|rule| &rule.writes))
+        .copied()
+        .into_group_map();
+    let is_counter = |field: u32| {
+        let is_increment = |&value| list_fields(model, [value]) == [field as usize];
+        (writes.get(&field)).is_some_and(|values| values.iter().all(is_increment))
+    };
+    let guard_counts = list_guard_fields(model).into_iter().flatten().counts();
+    let fields = (guard_counts
+        .into_iter()
+        .map(|(field, count)| (count, field as u32))
+        .sorted_unstable())
+    .rev();
+    fields
+        .map(|it| it.1)
+        .find(|&field| is_counter(field) && is_candidate(model, field))
+}
+
+/// Returns the candidates that `tables` store whole, the narrowest first.
 fn list_candidates(tables: &Tables) -> Vec<Candidate> {
     let model = &tables.model;
     let count_codes = |field: u32| model.terms.get_position(field).max_code as usize + 1;
-    let mut fields = Vec::from_iter((0..model.fields.len() as u32).filter(|&field| {
-        count_codes(field) <= MAX_CODE_COUNT
-            && tables.parts.is_whole(field)
-            && model
-                .estimate_cycle_classes()
-                .is_frozen(&model.fields[field as usize])
-    }));
+    let mut fields = Vec::from_iter(
+        (0..model.fields.len() as u32)
+            .filter(|&it| is_candidate(model, it) && tables.parts.is_whole(it)),
+    );
     fields.sort_by_key(|&field| count_codes(field));
     let guard_counts = list_guard_fields(model).into_iter().flatten().counts();
     let mut end = 0;

@@ -3,7 +3,7 @@
 //! It shows how fast a plan finds the model's states, while the running search keeps its work. What
 //! it has found is also the partial diagram on which a key is chosen.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,8 @@ use rustc_hash::FxHashMap;
 use super::diagram::Diagram;
 use super::key::{KeyStep, rank_fields};
 use crate::operations::Tables;
+use crate::operations::action::create_set;
+use crate::operations::algebra::unite_sets;
 use crate::operations::cores::{join_cores, read_labels};
 use crate::{SetContext, SetId, SetResult, SetSpace};
 
@@ -157,25 +159,38 @@ impl Probe {
         (successors.into_iter()).try_for_each(|(core, set)| self.add_arrivals(core, set))
     }
 
-    /// Returns [the steps of a key](rank_fields) for the states that the probe has found.
-    pub fn rank_key_fields(&mut self, min_share: f64) -> Vec<KeyStep> {
-        let steps = self.inspect_states(|tables, root| rank_fields(tables, root, min_share));
+    /// Returns [the steps of a key](rank_fields) for the states that the probe has found, together with `states`.
+    pub fn rank_key_fields(&mut self, states: &[&[u64]], min_share: f64) -> Vec<KeyStep> {
+        let steps =
+            self.inspect_states(states, |tables, root| rank_fields(tables, root, min_share));
         steps.unwrap_or_default()
     }
 
     /// Returns the states that the probe has found, if there are any.
     pub fn copy_diagram(&mut self) -> Option<Diagram> {
-        self.inspect_states(Diagram::new)
+        self.inspect_states(&[], Diagram::new)
     }
 
-    /// Calls `inspect` with the set of all found states, which begins at the top layer.
-    fn inspect_states<T>(&mut self, inspect: impl FnOnce(&Tables, SetId) -> T) -> Option<T> {
+    /// Calls `inspect` with the set of all found states and of `states`, which begins at the top layer.
+    fn inspect_states<T>(
+        &mut self,
+        states: &[&[u64]],
+        inspect: impl FnOnce(&Tables, SetId) -> T,
+    ) -> Option<T> {
         let result = self.context.run_operation(|scope, _| {
-            let entries =
-                (self.cores.iter()).map(|(core, entry)| (read_labels(scope, core), entry.visited));
-            let mut entries = Vec::from_iter(entries);
-            entries.sort_unstable();
-            let root = join_cores(scope, &entries, 0)?;
+            // These include the closure of a visit that has reached a limit.
+            let closures = scope.tables.memos.list_closure_histories().into_iter();
+            let mut entries =
+                BTreeMap::from_iter(closures.map(|(core, sets)| (core, sets[sets.len() - 1])));
+            for (core, entry) in &self.cores {
+                entries
+                    .entry(read_labels(scope, core))
+                    .or_insert(entry.visited);
+            }
+            let entries = Vec::from_iter(entries);
+            let found = join_cores(scope, &entries, 0)?;
+            let added = create_set(scope, states, 0)?;
+            let root = unite_sets(scope, found, added)?;
             Ok((!root.is_empty()).then(|| inspect(scope.tables, root)))
         });
         result.ok()?

@@ -14,7 +14,8 @@ use rustc_hash::FxHashSet;
 
 use super::affinity::Affinities;
 use super::candidates::Generator;
-use super::core_split::split_core;
+use super::core_split::{select_key, split_core};
+use super::key::find_main_counter;
 use super::plan_search::search_plans;
 use super::probe::Probe;
 use super::sample::Sample;
@@ -235,6 +236,21 @@ impl<'a> Round<'a> {
             PROBE_THREAD_COUNT,
         );
         self.create_probe_with_core(&plan)
+    }
+
+    /// Chooses the key for `thread_count` threads on the states of `probe`. That of a learned model may have only a few
+    /// hundred, in which no counter has advanced. If they give no key, the first states of the walks count too.
+    pub fn select_key(&mut self, probe: &mut Probe, thread_count: Option<usize>) {
+        let key = select_key(probe, &[], thread_count).or_else(|| {
+            self.setup.model.version.as_ref()?;
+            select_key(probe, &self.sample.list_early_states(), thread_count)
+        });
+        self.setup.key = key.unwrap_or_default();
+        // Most states have its last value, so it divides them badly. But the rules are then learned on its small, early cores.
+        let counter = (self.setup.model.version.is_some() && !self.setup.key.is_empty())
+            .then(|| find_main_counter(&self.first_version.get_latest_version()));
+        let counter = counter.flatten().filter(|it| !self.setup.key.contains(it));
+        self.setup.key.extend(counter);
     }
 
     pub fn create_probe_with_core(&self, plan: &Plan) -> Probe {

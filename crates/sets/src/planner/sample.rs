@@ -102,6 +102,12 @@ impl Sample {
         sample
     }
 
+    /// Lists the first states of each walk. In later ones, most counters have reached their bounds.
+    pub fn list_early_states(&self) -> Vec<&[u64]> {
+        let steps = (self.walks.iter()).flat_map(|walk| walk.iter().take(MIN_WALK_LENGTH));
+        Vec::from_iter(steps.map(|step| &step.0[..]))
+    }
+
     /// Iterates over the steps of all walks from a random one on. With `is_late`, it may skip up to
     /// half of that walk.
     pub fn iterate_steps(

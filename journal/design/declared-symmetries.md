@@ -50,7 +50,9 @@ Seconds of processor time on one thread, development build, on a machine with a 
 | Notebook, 144 permutations | 2,674,235 | 16.6 | 20.8, 22.0, 24.2 | 21.6 |
 
 The audit, which counts the orbits, takes 0.3 to 2.7 s. The rest is the search of all states, so the notebook is slower on sets than flat until that search improves.
-At first the planner divided the rate of its probe by the order of the group, and Wave stayed flat. Trials of a learned model count orbits too. Omitting that gave 8.9 and 22.7 s on Wave, and 19.6 and 25.1 s on the notebook, so it was not kept.
+At first the planner divided the rate of its probe by the order of the group, and Wave stayed flat. Trials of a learned model count orbits too. Omitting that gave 8.9 and 22.7 s on Wave, and 19.6 and 25.1 s on the notebook, so it was not kept then.
+Those runs differed by their keys. A profile later showed that each trial imported the conditions of all classes, which was a quarter of the first 7 s on Wave and of the first 10 s on the notebook, and left time for 2 challengers instead of about 30.
+Trials of a learned model now count no orbits.
 
 Of the public configurations with a `SYMMETRY` or an `ACTION_CONSTRAINT` that ran with `--space sets`, all 8 that are verified have TLC's count. Six name a `CHOOSE` with a tie.
 

@@ -19,7 +19,8 @@ use crate::{Plan, SetResult, SetSpace, SymbolicModel};
 
 /// The work of one thread in a second, roughly.
 pub const WORK_PER_SECOND: f64 = 30e6;
-/// Counting the orbits of a larger group can cost far more than the search, so trials include it.
+/// Counting the orbits of a larger group can cost far more than the search, so trials include it. For a learned model, the
+/// import of those terms alone would take most of a trial.
 const MAX_CHEAP_GROUP_ORDER: u128 = 24;
 
 /// What all trials of a model have in common.
@@ -94,7 +95,7 @@ impl TrialSetup<'_> {
         let events = get_subset_events(scope, rules);
         let states = create_set(scope, &[start_state], 0)?;
         let states = saturate_set(scope, events, states)?;
-        if self.model.get_group_order() > MAX_CHEAP_GROUP_ORDER {
+        if self.model.get_group_order() > MAX_CHEAP_GROUP_ORDER && self.model.version.is_none() {
             for class in &self.model.classes {
                 apply_action(scope, scope.tables.import_term(class.is_fixed), states, 0)?;
             }

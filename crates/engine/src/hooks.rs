@@ -14,7 +14,7 @@ pub enum Hook {
     HalveBackupRanks,
     /// Plants a fault: a sole owner ranks the origins of a level in descending order.
     ReverseRanks,
-    /// Cuts levels into a few pieces, differently in each epoch.
+    /// Cuts levels into a few pieces, differently in each epoch, and loads a shard one block at a time.
     RandomPieces,
     /// Plants a fault: a level that was closed before its traffic was checked survives its epoch.
     SkipRollback,
@@ -40,6 +40,12 @@ pub enum Hook {
     SkipMergedSection,
     /// Plants a fault: a restored shard does not compare its candidates with its closed levels.
     IgnoreRestoredLevels,
+    /// Plants a fault: the visited set of a restored shard lacks the last block of its closed levels.
+    SkipLoadedBlock,
+    /// Plants a fault: it lacks the states that were loaded while the member waited for others.
+    ForgetLoadedStates,
+    /// Plants a fault: a member that reuses a part of its audit skips the shards that it has got since.
+    SkipRestoredAudits,
     /// Makes `run_round` leave its chunks in the queue, so that a single-threaded simulator can
     /// interleave thieves with `Engine::take_deferred_chunk`.
     DeferChunks,

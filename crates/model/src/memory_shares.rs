@@ -46,6 +46,8 @@ pub const WIDENING: Share = create_share(1, 3);
 pub const SEQUENTIAL_WIDENING: Share = create_share(1, 12);
 /// While a search stores less, a member may hold more than its part of the entries.
 pub const REBALANCING: Share = create_share(1, 8);
+/// It also may if the search is expected to store less than this at its end.
+pub const FINAL_REBALANCING: Share = create_share(1, 3);
 
 // Of the available bytes of a run, which exclude the margins, other runs and uncharged memory.
 

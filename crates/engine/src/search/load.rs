@@ -16,6 +16,8 @@ pub struct Load {
     pub stored_bytes: u64,
     pub max_busy_micros: u64,
     pub total_busy_micros: u64,
+    /// The part of the former that went to saves.
+    pub max_save_micros: u64,
     /// The same if no entry had been stolen, by estimate.
     pub max_unshared_micros: u64,
     pub total_unshared_micros: u64,
@@ -99,6 +101,7 @@ impl Load {
         self.shortfall = self.shortfall.max(other.shortfall);
         self.oversized_shard = self.oversized_shard.max(other.oversized_shard);
         self.max_busy_micros = self.max_busy_micros.max(other.max_busy_micros);
+        self.max_save_micros = self.max_save_micros.max(other.max_save_micros);
         self.stored_bytes += other.stored_bytes;
         self.total_busy_micros += other.total_busy_micros;
         self.max_unshared_micros = self.max_unshared_micros.max(other.max_unshared_micros);

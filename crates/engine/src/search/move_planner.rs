@@ -1,22 +1,19 @@
 //! Decides at each commit which shards should move, and how many of them now. See `journal/design/copies.md`.
 
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap};
 
-use fleetcheck_model::memory_shares;
 use serde::{Deserialize, Serialize};
 
 use super::Search;
 use super::balance::MIN_GROWTH_FOR_MOVES;
 use super::forecast::estimate_growth;
 use super::load::Effort;
+use super::pieces::JOIN_PIECE_DIVISOR;
 use super::position::WHOLE;
-use super::report::MemberInventory;
-use super::shard_report::{ShardReport, ShardSize};
+use super::shard_report::{LargestShard, ShardReport, ShardSize};
 use super::step::LevelStep;
 use crate::Tuning;
 
-/// The work of a shard is predicted by this many of its last levels.
-pub const RECENT_LEVEL_COUNT: u32 = 2;
 /// No shard moves for a smaller excess over a member's share, unless another lacks this much of its own.
 const TOLERATED_EXCESS: f64 = 0.06;
 const TOLERATED_DEFICIT: f64 = 0.25;
@@ -52,12 +49,19 @@ pub struct MovePlanner {
     speeds: Vec<f64>,
     /// The time that an even load would have saved since it last was even.
     lost_nanos: f64,
+    /// Whether a target of moves lacks most of its share.
+    has_idle_target: bool,
+    /// `None` until a commit of this epoch has measured the shards.
+    largest_shard: Option<LargestShard>,
 }
 
 impl MovePlanner {
-    /// Whether a commit of this epoch has timed the members.
-    pub fn is_active(&self) -> bool {
-        !self.speeds.is_empty()
+    pub fn get_largest_shard(&self) -> Option<LargestShard> {
+        self.largest_shard
+    }
+
+    pub fn has_idle_target(&self) -> bool {
+        self.has_idle_target
     }
 }
 
@@ -73,8 +77,8 @@ fn update_speeds(estimates: &mut [f64], efforts: &[(u32, Effort)], thread_counts
     let mut speeds = Vec::new();
     for &(member, effort) in efforts.iter().filter(|it| it.1.entry_count > 0) {
         let (member, estimate) = (member as usize, &mut estimates[member as usize]);
-        // Fixed costs dominate the time of a member with few entries.
-        if 4 * effort.micros > max_micros || Some(2 * effort.entry_count) > max_count {
+        // Fixed costs dominate the time of a member with few entries, so it counts as slow only if it is among the last.
+        if 3 * effort.micros > 2 * max_micros || Some(2 * effort.entry_count) > max_count {
             let thread_micros = effort.micros.max(1) as f64 * thread_counts[member];
             speeds.push((member, effort.entry_count as f64 / thread_micros));
         } else {
@@ -209,27 +213,23 @@ impl Search {
         self.balancer.used_count > 1 && self.ledger.strategy.plan.is_none()
     }
 
-    /// Gives the members without shards their targets at the start of an epoch, so that the first commit can
-    /// move some. No size is known yet.
-    pub(super) fn plan_first_moves(&mut self, members: &[MemberInventory]) {
-        let shards = &self.map.shards;
-        let sizes = shards
-            .iter()
-            .map(|it| (it.range.end - it.range.start) as f64);
-        let mut loads = Loads::new(sizes.collect(), self);
-        (shards.iter()).for_each(|it| {
-            loads.deficits[it.owner as usize] = loads.deficits[it.owner as usize].min(0.0)
-        });
-        if self.is_planning_moves() {
-            // The shards that have just been restored need not be loaded twice.
-            let chains = members.iter().flat_map(|member| &member.chains);
-            let warm =
-                BTreeSet::from_iter(chains.filter(|it| it.is_warm).map(|it| it.id.range.start));
-            let mut order = Vec::from_iter(0..shards.len());
-            order.sort_by_key(|&shard| warm.contains(&shards[shard].range.start));
-            let targets = select_targets(self, &loads, &order);
-            self.moves.set_targets(targets);
+    /// Gives the members that lack much of their share their targets at the start of an epoch, so that the first commit
+    /// can move some shards. It takes [`RecoveredMap::work`](super::recovery::RecoveredMap::work).
+    pub(super) fn plan_first_moves(&mut self, work: &[(u64, bool)]) {
+        if !self.is_planning_moves() {
+            return;
         }
+        let mut loads = Loads::new(work.iter().map(|it| it.0 as f64).collect(), self);
+        for (deficit, share) in loads.deficits.iter_mut().zip(&loads.shares) {
+            if *deficit < URGENT_DEFICIT * share {
+                *deficit = deficit.min(0.0);
+            }
+        }
+        // The shards that have just been restored need not be loaded twice.
+        let mut order = Vec::from_iter(0..work.len());
+        order.sort_by_key(|&shard| !work[shard].1);
+        self.moves.set_targets(select_targets(self, &loads, &order));
+        self.move_planner.has_idle_target = !self.moves.is_empty();
     }
 
     /// Plans the moves after a commit. Returns those of the `ready_shards` that should move now.
@@ -240,6 +240,7 @@ impl Search {
         mut ready_shards: Vec<u32>,
         tuning: &Tuning,
     ) -> Vec<u32> {
+        let was_piece_short = std::mem::take(&mut self.move_planner.has_idle_target);
         if report.sizes.len() < self.map.shards.len() {
             return ready_shards;
         }
@@ -247,10 +248,15 @@ impl Search {
         (report.sizes.into_iter()).for_each(|(index, size)| shards[index as usize] = size);
         let capacities = &self.balancer.capacities;
         let thread_counts = Vec::from_iter(capacities.iter().map(|it| f64::from(it.thread_count)));
-        let memory_limit = capacities.iter().map(|it| it.memory_limit).sum();
-        let is_memory_scarce = tuning.rebalance_threshold.is_some()
-            || self.pieces.load.stored_bytes
-                > memory_shares::REBALANCING.compute_bytes(memory_limit);
+        let is_memory_scarce =
+            (self.balancer).is_memory_scarce(self.pieces.load, &self.ledger, tuning);
+        let recent_count: u64 = shards.iter().map(|shard| shard.recent_entry_count).sum();
+        let largest = shards.iter().max_by_key(|shard| shard.recent_entry_count);
+        self.move_planner.largest_shard = largest.map(|shard| LargestShard {
+            share: (shard.recent_entry_count * self.balancer.used_count) as f64
+                / recent_count.max(1) as f64,
+            entry_count: shard.entry_count,
+        });
         if !tuning.ignore_speeds {
             let speeds = &mut self.move_planner.speeds;
             if speeds.is_empty() {
@@ -271,6 +277,7 @@ impl Search {
         tracing::debug!(
             excess,
             deficit,
+            largest_shard = ?self.move_planner.largest_shard,
             speed_factors = ?self.balancer.speed_factors,
             efforts = ?report.efforts,
             warming = ?report.warming,
@@ -333,6 +340,9 @@ impl Search {
             }
             piece_nanos *= f64::from(WHOLE) / f64::from((previous.to - previous.from).max(1));
         }
+        if was_piece_short {
+            piece_nanos *= JOIN_PIECE_DIVISOR as f64;
+        }
         // A shard must be warm when its level closes.
         if previous.to < WHOLE {
             piece_nanos *= WARMING_PIECE_COUNT;
@@ -362,6 +372,11 @@ impl Search {
                 + piece_nanos * loads.sizes[shard] / loads.shares[target];
             has_time
         });
+        // Further short pieces follow while the first chains are still being copied.
+        self.move_planner.has_idle_target = was_piece_short
+            && ready_shards.is_empty()
+            && deficit > URGENT_DEFICIT
+            && !self.moves.is_empty();
         ready_shards
     }
 }
@@ -383,6 +398,23 @@ mod tests {
             update_speeds(&mut estimates, &efforts, &vec![1.0; speeds.len()]);
         }
         estimates
+    }
+
+    #[test]
+    fn the_fixed_costs_of_a_first_small_share_do_not_count_as_slowness() {
+        let create_effort = |entry_count, micros| Effort {
+            entry_count,
+            micros,
+        };
+        let estimate_speed = |micros| {
+            let mut efforts = Vec::from_iter((0..8).zip([create_effort(150_000, 500_000); 8]));
+            efforts[0].1 = create_effort(6000, micros);
+            let mut estimates = vec![1.0; 8];
+            update_speeds(&mut estimates, &efforts, &[1.0; 8]);
+            estimates[0]
+        };
+        assert_eq!(estimate_speed(200_000), 1.0);
+        assert!(estimate_speed(600_000) < 0.1);
     }
 
     #[test]

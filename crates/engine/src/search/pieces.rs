@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::Search;
+use super::delta_schedule::DeltaSchedule;
 use super::ledger::Ledger;
 use super::level_report::LevelReport;
 use super::load::Load;
@@ -28,10 +29,10 @@ const MIN_BARRIERS_PER_COMMIT: u64 = 50;
 const GROWTH_RANGE: (f64, f64) = (0.5, 4.0);
 /// Closing and sorting a level takes about a tenth of the time that expanding it does.
 const MIN_LONG_LEVEL_PIECE_COUNT: u32 = 12;
-/// A delta costs about a twentieth of a piece, however long it is, and a loss repeats the pieces since the last one. So
-/// deltas are written at this interval, or at this fraction of the time since the last loss if that is shorter.
-const MAX_DELTA_INTERVAL_MICROS: u64 = 3_000_000;
-const DELTAS_PER_LOSS: u64 = 8;
+/// A drain waits for the next level if the current one ends within this time.
+const MAX_DRAIN_DEFERRAL_MICROS: f64 = 2_500_000.0;
+/// The pieces are shorter by this factor while a member waits for its first shards.
+pub const JOIN_PIECE_DIVISOR: u64 = 3;
 /// The chains of the previous sharding are kept for this many saves.
 const RETAINED_SAVE_COUNT: u32 = 5;
 
@@ -55,6 +56,15 @@ impl PieceSchedule {
     /// Whether the closing of the next level is likely to outlast a piece, so that its candidates are saved first.
     pub fn is_level_long(&self) -> bool {
         self.piece_count >= MIN_LONG_LEVEL_PIECE_COUNT
+    }
+
+    /// Whether a drain should wait for the first piece of the next level, because `step` is near the end of its own. The
+    /// new owners would load their shards while all wait for the closing, and the leaver would save many candidates.
+    pub fn should_defer_drain(&self, step: LevelStep) -> bool {
+        let rows = select_rows(self.entry_count, step.to..WHOLE);
+        let remaining_micros =
+            (rows.end - rows.start) as f64 * self.micros_per_entry.unwrap_or(0.0);
+        step.from > 0 && !self.is_level_long() && remaining_micros < MAX_DRAIN_DEFERRAL_MICROS
     }
 
     /// Starts `level` at the fraction `from`.
@@ -145,6 +155,10 @@ pub fn select_piece_end(
         let min_length =
             MIN_ENTRIES_PER_THREAD * u64::from(thread_count) * search.balancer.used_count;
         let piece_micros = compute_grown_piece_micros(capacities.len(), ledger.elapsed_micros);
+        let piece_micros = match search.move_planner.has_idle_target() {
+            true => piece_micros / JOIN_PIECE_DIVISOR,
+            false => piece_micros,
+        };
         let count = (micros / piece_micros as f64).round() as u64;
         count.min((rows.end - rows.start) / min_length) as u32
     };
@@ -176,8 +190,7 @@ pub struct SaveSchedule {
     is_due: bool,
     is_delta_due: bool,
     unsaved_micros: u64,
-    /// `None` until the search has lost the owner of a shard.
-    pub micros_since_loss: Option<u64>,
+    pub deltas: DeltaSchedule,
     /// What the last save but one has written, and the last.
     pub positions: [Position; 2],
     /// Since the sharding has changed, or the epoch has begun.
@@ -209,7 +222,7 @@ impl SaveSchedule {
         }
         let busy_micros = busy_micros * u64::from(!tuning.ignore_speeds);
         self.unsaved_micros += busy_micros;
-        (self.micros_since_loss.iter_mut()).for_each(|micros| *micros += busy_micros);
+        self.deltas.record_time(busy_micros);
         if let Some(millis) = tuning.checkpoint_interval_ms {
             if self.unsaved_micros >= millis.saturating_mul(1000) {
                 (self.is_due, self.is_delta_due) = (true, true);
@@ -224,8 +237,7 @@ impl SaveSchedule {
             _ => self.unsaved_micros >= piece_micros / 2,
         };
         if let RoundStep::Level(step) = step {
-            let interval_micros = (self.micros_since_loss.unwrap_or(u64::MAX) / DELTAS_PER_LOSS)
-                .min(MAX_DELTA_INTERVAL_MICROS);
+            let interval_micros = self.deltas.compute_interval_micros();
             let remaining_piece_count = (WHOLE - step.to).div_ceil((step.to - step.from).max(1));
             // The run of the next level makes the deltas obsolete.
             self.is_delta_due |= self.is_due
@@ -250,10 +262,16 @@ mod tests {
     use super::*;
 
     /// Returns the indexes of the pieces before which 8 members save, in a level of `piece_count` pieces of 1 s.
-    fn list_saves(piece_count: u32, micros_since_loss: Option<u64>) -> Vec<u32> {
+    fn list_saves(piece_count: u32, save_millis: u64, loss_seconds: Option<u64>) -> Vec<u32> {
+        let mut deltas = DeltaSchedule::default();
+        deltas.record_save(1000 * save_millis);
+        if let Some(seconds) = loss_seconds {
+            deltas.record_time(1_000_000 * seconds);
+            deltas.record_loss();
+        }
         let mut saves = SaveSchedule {
             is_due: true,
-            micros_since_loss,
+            deltas,
             ..SaveSchedule::default()
         };
         let get_fraction = |index| WHOLE / piece_count * index;
@@ -282,10 +300,36 @@ mod tests {
     }
 
     #[test]
-    fn deltas_follow_every_piece_only_after_a_recent_loss() {
-        assert_eq!(list_saves(4, None), [0]);
-        assert_eq!(list_saves(8, None), [0, 3, 6]);
-        assert_eq!(list_saves(8, Some(0)), [0, 1, 2, 3, 4, 5, 6, 7]);
-        assert_eq!(list_saves(8, Some(60_000_000)), [0, 3, 6]);
+    fn a_drain_waits_only_near_the_end_of_a_short_level() {
+        let list_deferrals = |piece_count: u32| {
+            let get_fraction =
+                |index| (u64::from(WHOLE) * u64::from(index) / u64::from(piece_count)) as u32;
+            Vec::from_iter((0..piece_count).filter(|&index| {
+                let pieces = PieceSchedule {
+                    entry_count: PIECE_MICROS * u64::from(piece_count),
+                    micros_per_entry: Some(1.0),
+                    piece_count: index + 1,
+                    ..PieceSchedule::default()
+                };
+                pieces.should_defer_drain(LevelStep {
+                    from: get_fraction(index),
+                    to: get_fraction(index + 1),
+                    ..LevelStep::default()
+                })
+            }))
+        };
+        assert!(list_deferrals(1).is_empty());
+        assert_eq!(list_deferrals(2), [1]);
+        assert_eq!(list_deferrals(8), [5, 6, 7]);
+        assert!(list_deferrals(100).is_empty());
+    }
+
+    #[test]
+    fn deltas_are_frequent_if_they_are_cheap_or_losses_are_frequent() {
+        assert_eq!(list_saves(6, 300, None), [0]);
+        assert_eq!(list_saves(14, 300, None), [0, 5, 10]);
+        assert_eq!(list_saves(14, 300, Some(30_000)), [0, 5, 10]);
+        assert_eq!(list_saves(8, 300, Some(10)), [0, 2, 4, 6]);
+        assert_eq!(list_saves(8, 50, Some(10)), [0, 1, 2, 3, 4, 5, 6, 7]);
     }
 }

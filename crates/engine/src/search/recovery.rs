@@ -12,12 +12,17 @@ use super::placement::{compute_weights, scale};
 use super::position::Position;
 use super::report::MemberInventory;
 use super::shard_map::{Assignment, ChainId, HASH_LIMIT, ShardMap, Sharding};
+use super::shard_report::ShardSize;
+
+/// The length of a shard's range has the inverse of this as its weight in the shard's expected work.
+const RANGE_DIVISOR: u64 = 16;
 
 #[derive(Clone, Copy)]
 struct Holder {
     member: u32,
     position: Position,
     is_owner: bool,
+    size: ShardSize,
 }
 
 /// A shard with the members that hold any of its levels.
@@ -25,11 +30,19 @@ struct Candidates {
     id: ChainId,
     holders: Vec<Holder>,
     greatest_position: Position,
+    /// Its expected share of the work, in units of `1 / HASH_LIMIT`.
+    work: u64,
 }
 
 impl Candidates {
-    fn get_size(&self) -> u64 {
+    fn get_range_length(&self) -> u64 {
         self.id.range.end - self.id.range.start
+    }
+
+    /// Returns the size of the longest chain, if there is any.
+    fn get_size(&self) -> Option<ShardSize> {
+        let longest = (self.holders.iter()).max_by_key(|it| (it.position, it.is_owner));
+        longest.map(|holder| holder.size)
     }
 
     /// Iterates over the holders that add no round to a replay from `least_position`, and no level to the shard.
@@ -54,12 +67,35 @@ fn list_candidates(
         let positions = holders.iter().map(|holder| holder.position);
         Candidates {
             greatest_position: positions.max().unwrap_or_default(),
+            work: id.range.end - id.range.start,
             id,
             holders,
         }
     };
     let ids = sharding.list_chains(&ledger.strategy).into_iter();
     ids.map(create_candidates).collect()
+}
+
+/// Divides most of the work of the shards that have a chain by their recent levels. Under an ownership key, equal
+/// ranges can differ a hundredfold.
+fn estimate_work(shards: &mut [Candidates]) {
+    let count_recent = |shard: &Candidates| Some(shard.get_size()?.recent_entry_count);
+    let recent_count: u64 = shards.iter().filter_map(count_recent).sum();
+    let held_shards = shards.iter().filter(|shard| !shard.holders.is_empty());
+    let held_work: u64 = held_shards.map(|shard| shard.work).sum();
+    for shard in shards.iter_mut().filter(|_| recent_count > 0) {
+        if let Some(count) = count_recent(shard) {
+            let measured_work = scale(held_work, count, recent_count);
+            shard.work = (shard.work + (RANGE_DIVISOR - 1) * measured_work) / RANGE_DIVISOR;
+        }
+    }
+}
+
+/// The result of an inventory.
+pub struct RecoveredMap {
+    pub map: ShardMap,
+    /// By index in `map`: the expected share of the work, and whether the owner has yet to build the visited set.
+    pub work: Vec<(u64, bool)>,
 }
 
 /// Returns the map that needs the shortest replay, gives `ledger` its sharding, and selects its members.
@@ -69,7 +105,7 @@ pub fn recover_map(
     members: &[MemberInventory],
     ledger: &mut Ledger,
     balancer: &mut Balancer,
-) -> Option<ShardMap> {
+) -> Option<RecoveredMap> {
     let mut holders = HashMap::<_, Vec<_>>::default();
     for member in members {
         for chain in (member.chains.iter()).filter(|chain| chain.position.level_count > 0) {
@@ -77,10 +113,11 @@ pub fn recover_map(
                 member: member.index,
                 position: chain.position,
                 is_owner: chain.is_owner,
+                size: chain.size,
             });
         }
     }
-    let (sharding, shards) = (shardings.into_iter())
+    let (sharding, mut shards) = (shardings.into_iter())
         .map(|sharding| {
             let shards = list_candidates(&sharding, ledger, &holders);
             (sharding, shards)
@@ -88,8 +125,9 @@ pub fn recover_map(
         .filter(|(_, shards)| shards.iter().any(|shard| !shard.holders.is_empty()))
         .max_by_key(|(sharding, shards)| {
             let get_level_count = |shard: &Candidates| shard.greatest_position.level_count;
-            let volumes = (shards.iter())
-                .map(|shard| u128::from(shard.get_size()) * u128::from(get_level_count(shard)));
+            let volumes = (shards.iter()).map(|shard| {
+                u128::from(shard.get_range_length()) * u128::from(get_level_count(shard))
+            });
             let least_count = shards.iter().map(get_level_count).min();
             (
                 least_count,
@@ -107,7 +145,18 @@ pub fn recover_map(
     if 2 * sharding.member_count <= members.len() {
         sharding.width = sharding.width.min(sharding.member_count);
     }
-    Some(assign_owners(&shards, sharding.width, balancer))
+    // The entries of a set say little about its work.
+    if ledger.strategy.plan.is_none() {
+        estimate_work(&mut shards);
+    }
+    let describe_work = |shard: &Candidates| {
+        let is_warming = shard.get_size().is_none_or(|size| size.is_warming);
+        (shard.work, is_warming)
+    };
+    Some(RecoveredMap {
+        map: assign_owners(&shards, sharding.width, balancer),
+        work: shards.iter().map(describe_work).collect(),
+    })
 }
 
 /// Returns a member with the ranks of `level` for each shard of `map`, if none is lost. It prefers the owner.
@@ -144,7 +193,7 @@ fn assign_owners(shards: &[Candidates], width: usize, balancer: &mut Balancer) -
     shards.sort_by_key(|shard| {
         let has_owner = (shard.iterate_best_holders(least_position)).any(|holder| holder.is_owner);
         let holder_count = shard.iterate_best_holders(least_position).count();
-        (!has_owner, holder_count, Reverse(shard.get_size()))
+        (!has_owner, holder_count, Reverse(shard.work))
     });
     let (mut assignments, mut lost_shards) = (Vec::new(), Vec::new());
     for shard in shards {
@@ -162,7 +211,7 @@ fn assign_owners(shards: &[Candidates], width: usize, balancer: &mut Balancer) -
             continue;
         };
         owners.insert(holder.member as usize);
-        sizes[holder.member as usize] += shard.get_size();
+        sizes[holder.member as usize] += shard.work;
         assignments.push(Assignment {
             range: shard.id.range.clone(),
             owner: holder.member,
@@ -178,7 +227,7 @@ fn assign_owners(shards: &[Candidates], width: usize, balancer: &mut Balancer) -
     }));
     for shard in lost_shards {
         let (deficit, owner) = &mut *deficits.peek_mut().expect("a member is in use");
-        *deficit -= shard.get_size() as i64;
+        *deficit -= shard.work as i64;
         assignments.push(Assignment {
             range: shard.id.range.clone(),
             owner: *owner,
@@ -243,7 +292,7 @@ mod tests {
                     id: id.clone(),
                     position: Position::from_level_count(level_count),
                     is_owner: member == shard.owner,
-                    is_warm: false,
+                    size: ShardSize::default(),
                 });
             }
         }
@@ -255,6 +304,7 @@ mod tests {
             balancer,
         )
         .unwrap()
+        .map
     }
 
     fn count_owned_shards(map: &ShardMap, member: u32) -> usize {

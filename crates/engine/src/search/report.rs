@@ -7,6 +7,7 @@ use fleetcheck_flat::NewValues;
 use fleetcheck_liveness::LeastState;
 use serde::{Deserialize, Serialize};
 
+use super::delta_schedule::DeltaSchedule;
 use super::distribution::{DistributionProposal, EncodingSchedule, WireSummary};
 use super::findings::Findings;
 use super::holders::Location;
@@ -19,7 +20,7 @@ use super::placement::{Capacity, ShardPart};
 use super::planning::{PlanReport, PlanningSchedule};
 use super::position::Position;
 use super::shard_map::{ChainId, Sharding};
-use super::shard_report::ShardReport;
+use super::shard_report::{ShardReport, ShardSize};
 use super::stop::StopReport;
 use crate::error::Interruption;
 use crate::{CountChecksum, EngineError, ViolationKind};
@@ -159,7 +160,7 @@ pub struct Estimates {
     pub may_steal: bool,
     /// What the last save has written.
     pub saved: Position,
-    pub micros_since_loss: Option<u64>,
+    pub deltas: DeltaSchedule,
     /// The epoch was about to stop at a commit, so a missing owner is no loss.
     pub was_stopping: bool,
     pub encoding: EncodingSchedule,
@@ -172,8 +173,7 @@ pub struct ChainInventory {
     pub position: Position,
     /// The member has the shard in memory. Otherwise it has only files.
     pub is_owner: bool,
-    /// It also has a visited set of all its states.
-    pub is_warm: bool,
+    pub size: ShardSize,
 }
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {

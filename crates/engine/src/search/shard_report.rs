@@ -5,12 +5,23 @@ use serde::{Deserialize, Serialize};
 use super::load::Effort;
 use super::merge::Merge;
 
+/// The work of a shard is predicted by this many of its last levels.
+pub const RECENT_LEVEL_COUNT: u32 = 2;
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ShardSize {
     pub recent_entry_count: u64,
     pub entry_count: u64,
     /// Its owner has yet to build its visited set.
     pub is_warming: bool,
+}
+
+/// The shard with the most recent entries.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LargestShard {
+    /// Of the recent entries of the mean member.
+    pub share: f64,
+    pub entry_count: u64,
 }
 
 /// What the members report in a commit.

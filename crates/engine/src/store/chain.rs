@@ -229,6 +229,11 @@ impl Chain {
         state.push_run(run);
     }
 
+    pub(super) fn mark_runs_unwritten(&self) {
+        let _files = self.files.as_ref().map(Mutex::lock);
+        self.state.lock().written_count = 0;
+    }
+
     pub fn has_unwritten_runs(&self) -> bool {
         let state = self.state.lock();
         self.files.is_some() && state.written_count < state.runs.len()

@@ -176,6 +176,18 @@ impl ChainStore {
         .collect()
     }
 
+    /// Returns the rows of the level runs of the chain `id`, from the section that has `first_level` on.
+    pub fn count_level_rows(&self, id: &ChainId, first_level: u32) -> u64 {
+        let runs = (self.find_chain(id)).map_or_else(Vec::new, |chain| chain.list_runs());
+        let level_runs = runs
+            .iter()
+            .filter(|it| it.reference.kind == RunKind::Levels);
+        let sections = level_runs.flat_map(|run| &run.sections);
+        (sections.filter(|section| section.levels.end > first_level))
+            .map(|section| section.count_rows())
+            .sum()
+    }
+
     /// Lists the level runs of the chain `id`, and then its deltas.
     pub fn list_runs(&self, id: &ChainId) -> Vec<RunRef> {
         let runs = (self.find_chain(id)).map_or_else(Vec::new, |chain| chain.list_runs());
@@ -284,13 +296,23 @@ impl OwnedChain {
         candidate_tally: CountChecksum,
     ) {
         self.chain.append_run(kind, end, sections, candidate_tally);
+        self.schedule_write();
+        self.store.listener.get().inspect(|listener| listener());
+    }
+
+    /// Writes all runs again. It does not wait for the disk.
+    pub fn rewrite_runs(&self) {
+        self.chain.mark_runs_unwritten();
+        self.schedule_write();
+    }
+
+    fn schedule_write(&self) {
         if self.store.is_synchronous.load(Relaxed) {
             write_chain(&self.chain);
         }
         self.store.start_threads();
         self.store.shared.signals.lock().has_new_runs = true;
         self.store.shared.signals_changed.notify_all();
-        self.store.listener.get().inspect(|listener| listener());
     }
 }
 

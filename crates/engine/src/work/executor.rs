@@ -30,7 +30,7 @@ pub trait Executor: Send {
     fn run_chunk(&mut self, input: RoundInput, chunk: &[u8]) -> Result<Report, EngineError>;
     /// Inserts `batches` of the open round. The report of the next step counts them as received.
     fn insert_early_batches(&mut self, batches: &[Vec<u8>]) -> Result<(), EngineError>;
-    /// Builds the visited sets of a few restored shards, which all members would otherwise wait for at the end
+    /// Builds a part of the visited sets of a few restored shards, which all members would otherwise wait for at the end
     /// of the level. Returns whether there were any.
     fn warm_shards(&mut self) -> Result<bool, EngineError>;
     /// Records that every shard has reached `position`.

@@ -19,7 +19,6 @@ use crate::error::{Interruption, RoundError, RoundResult, describe_error};
 use crate::search::findings::Findings;
 use crate::search::level_report::LevelReport;
 use crate::search::load::{Effort, Load};
-use crate::search::move_planner::RECENT_LEVEL_COUNT;
 use crate::search::placement::Capacity;
 use crate::search::position::{Position, WHOLE};
 use crate::search::report::{InventoryReport, MemberInventory, Report, StepResult};
@@ -184,6 +183,7 @@ impl<S: StateSpace> ShardExecutor<S> {
             RoundStep::Level(step) => Some(input.search.get_piece_end(*step)),
             _ => None,
         };
+        let previous_save_time = self.threads.save_time;
         let (effort, mut ranking) = (self.effort, std::mem::take(&mut self.ranking));
         let result = self.open_round(Some(input), end, |round| {
             run_step(round, input, effort, &mut ranking)
@@ -193,6 +193,8 @@ impl<S: StateSpace> ShardExecutor<S> {
         let mut result = result?;
         if let (RoundStep::Level(step), StepResult::Level(report)) = (step, &mut result) {
             self.measure_load(input, *step, start, report);
+            let save_time = self.threads.save_time - previous_save_time;
+            report.load.max_save_micros = save_time.as_micros() as u64;
         }
         self.shards.retired.clear();
         Ok(result)
@@ -340,19 +342,17 @@ impl<S: StateSpace> ShardExecutor<S> {
             self.discard_traffic();
         }
         if Arc::ptr_eq(&search.map, &self.shards.map) {
+            // The sample before this round has closed the level.
+            if matches!(search.step, RoundStep::Distribute { .. }) {
+                self.adopt_codec(input);
+            }
             return Ok(());
         }
         self.effort = Effort::default();
         self.speed_factor = search.balancer.speed_factors[input.member as usize];
         let layout = (search.ledger.sharding).compute_layout(&search.ledger.strategy);
         let opened = self.shards.apply_map(&search.map, layout, input.member);
-        let has_open_entries = |shard: &Arc<OwnedShard<S>>| shard.states.lock().has_open_entries();
-        let shards = self.shards.owned.iter().chain(&self.shards.retired);
-        if let Some(summary) = &search.ledger.codec
-            && !shards.into_iter().any(has_open_entries)
-        {
-            self.shards.space.adopt_codec(summary);
-        }
+        self.adopt_codec(input);
         if matches!(search.step, RoundStep::Transfer) {
             // The transfer sends all levels, so an earlier copy would have them twice.
             opened.iter().for_each(|shard| shard.clear());
@@ -360,6 +360,16 @@ impl<S: StateSpace> ShardExecutor<S> {
         }
         self.shards.retired.clear();
         self.check_positions(input, &opened)
+    }
+
+    /// Offers the codec of the ledger to the space, unless a shard holds entries of the current one.
+    fn adopt_codec(&self, input: RoundInput) {
+        let mut shards = self.shards.owned.iter().chain(&self.shards.retired);
+        if let Some(summary) = &input.search.ledger.codec
+            && !shards.any(|shard| shard.states.lock().has_open_entries())
+        {
+            self.shards.space.adopt_codec(summary);
+        }
     }
 
     /// Checks that the owned shards, of which some were just `opened`, have the positions of the map.
@@ -394,8 +404,7 @@ impl<S: StateSpace> Executor for ShardExecutor<S> {
         }
         let search = input.search;
         if matches!(search.step, RoundStep::Commit { .. }) && search.is_planning_moves() {
-            let first_level = (search.committed.level_count).saturating_sub(RECENT_LEVEL_COUNT);
-            report.shards.sizes = self.shards.list_sizes(first_level);
+            report.shards.sizes = self.shards.list_sizes();
             report.shards.efforts = vec![(input.member, self.piece_effort)];
             report.shards.warming = self.warming_effort;
             self.speed_factor = search.balancer.speed_factors[input.member as usize];
@@ -430,14 +439,14 @@ impl<S: StateSpace> Executor for ShardExecutor<S> {
             round.run_tasks(&shards, |state, shard| {
                 let mut states = shard.states.lock();
                 let _workspace = states.reserve_workspace();
-                states.warm_if_profitable(&mut state.context)
+                Ok(vec![states.continue_warming(&mut state.context)?])
             })
         });
-        for shard in shards.iter().filter(|_| result.is_ok()) {
-            self.warming_effort.entry_count += shard.states.lock().history.get_entry_count();
+        for entry_count in result.iter().flatten() {
+            self.warming_effort.entry_count += entry_count;
             self.warming_effort.micros += start.elapsed().as_micros() as u64;
         }
-        let report = self.create_report(result.map(|()| StepResult::None))?;
+        let report = self.create_report(result.map(|_| StepResult::None))?;
         self.early_report.merge(report).map(|()| true)
     }
 

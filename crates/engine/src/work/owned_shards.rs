@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 
 use super::audited_parts::AuditedParts;
@@ -13,9 +13,10 @@ use crate::Hook;
 use crate::search::position::Position;
 use crate::search::report::ChainInventory;
 use crate::search::shard_map::{ChainId, ShardMap};
-use crate::search::shard_report::ShardSize;
+use crate::search::shard_report::{RECENT_LEVEL_COUNT, ShardSize};
 use crate::space::StateSpace;
 use crate::store::chunk::ChunkSlice;
+use crate::store::shard::Shard;
 use crate::store::{OwnedShard, Storage};
 
 pub struct OwnedShards<S: StateSpace> {
@@ -33,6 +34,17 @@ pub struct OwnedShards<S: StateSpace> {
     /// The shards that `map` no longer has, until they are transferred.
     pub retired: Vec<Arc<OwnedShard<S>>>,
     pub audits: Mutex<AuditedParts<S>>,
+}
+
+fn measure_size<S: StateSpace>(shard: &Shard<S>) -> ShardSize {
+    let first_level = shard.get_level_count().saturating_sub(RECENT_LEVEL_COUNT);
+    let entry_count = shard.history.get_entry_count();
+    ShardSize {
+        recent_entry_count: entry_count
+            - shard.history.count_entries_below(first_level).unwrap_or(0),
+        entry_count,
+        is_warming: shard.should_warm(),
+    }
 }
 
 impl<S: StateSpace> OwnedShards<S> {
@@ -63,20 +75,34 @@ impl<S: StateSpace> OwnedShards<S> {
 
     /// Lists the owned shards, and the other chains of the member.
     pub fn list_chains(&self) -> Vec<ChainInventory> {
-        let held = self.storage.chains.list_positions().into_iter();
-        let mut chains = HashMap::from_iter(held.map(|(id, position)| (id, (position, None))));
-        for shard in &self.owned {
+        let mut chains = Vec::from_iter(self.owned.iter().map(|shard| {
             let states = shard.states.lock();
-            let description = (states.get_position(), Some(states.is_warm()));
-            chains.insert(self.create_chain_id(&shard.range), description);
+            ChainInventory {
+                id: self.create_chain_id(&shard.range),
+                position: states.get_position(),
+                is_owner: true,
+                size: measure_size(&states),
+            }
+        }));
+        let owned_ids = HashSet::from_iter(self.list_owned_chains());
+        let store = &self.storage.chains;
+        for (id, position) in store.list_positions() {
+            if !owned_ids.contains(&id) {
+                let first_level = position.level_count.saturating_sub(RECENT_LEVEL_COUNT);
+                let size = ShardSize {
+                    recent_entry_count: store.count_level_rows(&id, first_level),
+                    entry_count: store.count_level_rows(&id, 0),
+                    is_warming: true,
+                };
+                chains.push(ChainInventory {
+                    id,
+                    position,
+                    is_owner: false,
+                    size,
+                });
+            }
         }
-        let create_inventory = |(id, (position, is_warm)): (_, (_, Option<bool>))| ChainInventory {
-            id,
-            position,
-            is_owner: is_warm.is_some(),
-            is_warm: is_warm == Some(true),
-        };
-        chains.into_iter().map(create_inventory).collect()
+        chains
     }
 
     /// Keeps the shards that `map` gives to `member` unchanged, opens its others, and retires the rest.
@@ -125,18 +151,11 @@ impl<S: StateSpace> OwnedShards<S> {
         }
     }
 
-    /// Lists each shard with its index in the map. Its recent entries are those from `first_level` on.
-    pub fn list_sizes(&self, first_level: u32) -> Vec<(u32, ShardSize)> {
+    /// Lists the size of each shard with its index in the map.
+    pub fn list_sizes(&self) -> Vec<(u32, ShardSize)> {
         Vec::from_iter(self.owned.iter().map(|shard| {
-            let states = shard.states.lock();
-            let entry_count = states.history.get_entry_count();
-            let size = ShardSize {
-                recent_entry_count: entry_count
-                    - states.history.count_entries_below(first_level).unwrap_or(0),
-                entry_count,
-                is_warming: states.should_warm(),
-            };
-            (self.map.find_shard(shard.range.start) as u32, size)
+            let index = self.map.find_shard(shard.range.start) as u32;
+            (index, measure_size(&shard.states.lock()))
         }))
     }
 

@@ -15,5 +15,6 @@ mod memory_tests;
 mod piece_tests;
 mod placement_tests;
 mod plan_tests;
+mod restore_tests;
 mod sampling_tests;
 mod stop_tests;

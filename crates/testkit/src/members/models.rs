@@ -1,7 +1,13 @@
 //! Models with a known shape.
 
-use fleetcheck_engine::{DeadlockMode, Problem, RandomPlans, SearchOrder, Tuning};
+use std::ops::Range;
+
+use fleetcheck_engine::{DeadlockMode, Problem, RandomPlans, SearchOrder, Summary, Tuning};
 use fleetcheck_job::{RunSpec, prepare};
+
+use super::search_alone;
+use crate::generator::{Profile, generate_model};
+use crate::reference::StateGraph;
 
 /// 4,096 states in 19 levels, with local rules and rules that couple all counters.
 const COUNTERS: &str = "
@@ -35,6 +41,23 @@ pub fn create_problem(text: &str, tuning: Tuning) -> Problem {
     let mut problem = prepare(&spec).unwrap().get_problem();
     problem.hooks.random_plans = Some(RandomPlans::default());
     problem
+}
+
+/// Returns the random problem of `seed` and its result, if the interpreter finds a number of states in `state_range`.
+pub fn generate_problem(seed: u64, state_range: Range<usize>) -> Option<(Problem, Summary)> {
+    let text = generate_model(seed, Profile::Full).text;
+    let model = fleetcheck_murphi::parse_model("model.m", &text, &[]).unwrap();
+    let state_count = StateGraph::explore_model(&model, state_range.end)?
+        .states
+        .len();
+    let problem = state_range
+        .contains(&state_count)
+        .then(|| create_problem(&text, Tuning::default()))?;
+    let expected = search_alone(&problem);
+    if expected.counterexample.is_none() {
+        assert_eq!(expected.concrete_state_count, state_count as u128, "{text}");
+    }
+    Some((problem, expected))
 }
 
 pub fn create_counters(property: &str, tuning: Tuning) -> Problem {

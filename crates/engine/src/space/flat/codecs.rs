@@ -14,6 +14,8 @@ const MAX_VERSION_COUNT: usize = 24;
 const FIRST_CHOICE_WORDS: f64 = (1 << 19) as f64;
 /// The next is made when they have grown by this factor.
 const CHOICE_GROWTH_FACTOR: f64 = 4.0;
+/// A member that has expanded fewer states encodes them again only to have the codec of the others.
+const MAX_ALIGNED_STATE_COUNT: f64 = 2e6;
 
 /// Every version stays, because resident levels and inboxes refer to it by its index.
 pub struct Codecs {
@@ -37,6 +39,8 @@ struct Chooser {
     used_bytes: u64,
     /// The states on which the last adopted codec rests.
     adopted_state_count: u64,
+    /// Whether the size of its dictionaries has ever forced a choice.
+    has_lacked_memory: bool,
 }
 
 impl Codecs {
@@ -46,6 +50,7 @@ impl Codecs {
             entry_counts: Vec::new(),
             used_bytes: 0,
             adopted_state_count: 0,
+            has_lacked_memory: false,
             next_state_count: FIRST_CHOICE_WORDS / word_count as f64,
         };
         let codecs = Self {
@@ -134,6 +139,7 @@ impl Codecs {
             next_state_count,
             entry_counts,
             used_bytes,
+            has_lacked_memory,
             ..
         }) = &mut *chooser
         else {
@@ -150,6 +156,7 @@ impl Codecs {
         let state_count = sample.estimate_state_count();
         // A dictionary that outgrows its estimate is replaced while there is room for another.
         let has_grown = self.get_used_bytes() as u64 > *used_bytes + free_bytes / 3;
+        *has_lacked_memory |= has_grown;
         let is_due = (is_due || next_index == 1) && state_count >= *next_state_count;
         if (has_grown || is_due) && next_index + 1 < MAX_VERSION_COUNT {
             *used_bytes = self.get_used_bytes() as u64;
@@ -180,12 +187,15 @@ impl Codecs {
 
     /// Changes to the codec of `summary` if that rests on far more states than this member has seen. A
     /// small sample would overrate the cost of dictionaries, so the next choice waits for as many.
+    /// It also changes while that costs little, since a member loads blocks with the columns of its own codec faster.
     pub fn adopt_codec(&self, summary: &CodecSummary) {
         let (state_count, next_index) = (summary.state_count as f64, self.get_current_index() + 1);
         let Some(chooser) = &mut *self.chooser.lock() else {
             return;
         };
-        if state_count <= CHOICE_GROWTH_FACTOR * chooser.sample.estimate_state_count()
+        let own_count = chooser.sample.estimate_state_count();
+        let is_cheap = own_count < MAX_ALIGNED_STATE_COUNT && !chooser.has_lacked_memory;
+        if state_count <= CHOICE_GROWTH_FACTOR * own_count && !is_cheap
             || next_index + 1 >= MAX_VERSION_COUNT
         {
             return;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use fleetcheck_model::memory_shares;
 
 use super::Shard;
+use super::loading::{Loader, insert_closed_block};
 use crate::CountChecksum;
 use crate::error::{RoundResult, ensure};
 use crate::search::levels::Level;
@@ -30,7 +31,7 @@ fn get_key_form(space: &impl StateSpace) -> KeyForm<'_> {
 }
 
 impl<S: StateSpace> Shard<S> {
-    fn count_candidates(&self) -> u64 {
+    pub(super) fn count_candidates(&self) -> u64 {
         let encoded_count: u64 = self.candidates.iter().map(|it| it.count_rows()).sum();
         encoded_count + self.count_open_entries()
     }
@@ -81,8 +82,9 @@ impl<S: StateSpace> Shard<S> {
     /// Inserts the closed levels and all candidates into a new visited set. After an error the shard is still cold.
     pub(super) fn warm_table(&mut self, context: &mut S::Context) -> RoundResult {
         self.encode_candidates(context)?;
+        let loader = self.take_loader();
         self.reset_table();
-        let result = self.insert_sections(context);
+        let result = self.insert_sections(context, loader);
         // The sections hold all that was inserted.
         self.take_unsaved_tally();
         result.inspect_err(|_| self.reset_table())?;
@@ -91,30 +93,17 @@ impl<S: StateSpace> Shard<S> {
         Ok(())
     }
 
-    fn insert_sections(&mut self, context: &mut S::Context) -> RoundResult {
+    fn insert_sections(
+        &mut self,
+        context: &mut S::Context,
+        loader: Option<Loader<S>>,
+    ) -> RoundResult {
         self.encode_levels(context, self.level_count)?;
         let (space, mut entries) = (Arc::clone(&self.space), Vec::new());
-        // An archive indexes the sections of the history.
-        let sections = match self.uses_archive() {
-            true => self.history.iterate_sections(0).cloned().collect(),
-            false => self.summaries.list_sections(&self.history),
+        let inserted = match self.uses_archive() {
+            true => self.insert_archived_levels(context)?,
+            false => self.finish_loading(context, loader)?,
         };
-        if !self.uses_archive() {
-            let entry_count = self.history.get_entry_count() + self.count_candidates();
-            self.table = space.create_table_with_capacity(entry_count as usize);
-        }
-        let mut inserted = CountChecksum::default();
-        for (section, section_count) in sections.iter().zip(1..) {
-            for block in section.iterate_row_blocks() {
-                space.get_compiled().check_abort()?;
-                decode_entries((&*space, context), block, false, &mut entries)?;
-                inserted += space.insert_closed_entries(context, &mut self.table, &entries)?;
-                self.account_memory();
-            }
-            if let Some(max_bytes) = self.get_generation_bytes() {
-                self.archive_table(section_count, max_bytes)?;
-            }
-        }
         ensure!(
             inserted == self.history.get_total(),
             "ledger imbalance: the blocks of a shard hold {inserted:?}, but its levels {:?}",
@@ -142,6 +131,24 @@ impl<S: StateSpace> Shard<S> {
         );
         space.mark_entries_saved(&mut self.table);
         Ok(())
+    }
+
+    /// Inserts the sections of the history, which an archive indexes. Returns the states that were new.
+    fn insert_archived_levels(&mut self, context: &mut S::Context) -> RoundResult<CountChecksum> {
+        let (space, mut inserted) = (Arc::clone(&self.space), CountChecksum::default());
+        let sections = Vec::from_iter(self.history.iterate_sections(0).cloned());
+        let mut entries = Vec::new();
+        for (section, section_count) in sections.iter().zip(1..) {
+            for block in section.iterate_row_blocks() {
+                inserted +=
+                    insert_closed_block((&*space, context), &mut self.table, block, &mut entries)?;
+                self.account_memory();
+            }
+            if let Some(max_bytes) = self.get_generation_bytes() {
+                self.archive_table(section_count, max_bytes)?;
+            }
+        }
+        Ok(inserted)
     }
 
     /// Merges the candidates, and subtracts the closed levels unless the result `is_disjoint` from them. After an

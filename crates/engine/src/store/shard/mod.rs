@@ -5,6 +5,7 @@
 //! level merges them and subtracts the closed levels. See `journal/design/sorted-runs.md`.
 
 mod cold;
+mod loading;
 mod saving;
 
 use std::ops::Range;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 
 use fleetcheck_flat::RowTally;
 
+use self::loading::Loader;
 use super::Storage;
 use super::archive::Archive;
 use super::block::Section;
@@ -20,7 +22,7 @@ use super::chain_store::OwnedChain;
 use super::chunk::ChunkSlice;
 use super::history::History;
 use super::inbox::{Channel, Inbox};
-use super::memory::{MemoryAccount, Workspace};
+use super::memory::{MemoryAccount, Pressure, Workspace};
 use super::summaries::Summaries;
 use crate::error::{RoundResult, ensure};
 use crate::search::levels::Level;
@@ -63,6 +65,8 @@ pub struct Shard<S: StateSpace> {
     scanned_count: u64,
     /// Holds the first levels of a warm shard, instead of `table`.
     archive: Option<Archive>,
+    /// The incomplete visited set of a cold shard that is becoming warm.
+    loader: Option<Loader<S>>,
     level_count: u32,
     position: Position,
     memory: MemoryAccount,
@@ -90,6 +94,7 @@ impl<S: StateSpace> Shard<S> {
             summaries: Summaries::default(),
             scanned_count: 0,
             archive: None,
+            loader: None,
             level_count: 0,
             position: Position::default(),
             memory: MemoryAccount::new(&storage.budget),
@@ -146,13 +151,14 @@ impl<S: StateSpace> Shard<S> {
         self.table = self.space.create_table();
         (self.closed_table_count, self.has_open_entries) = (0, false);
         self.is_warm = self.history.get_entry_count() == 0 && self.candidates.is_empty();
-        self.archive = None;
+        (self.archive, self.loader) = (None, None);
         self.account_memory();
     }
 
     fn account_memory(&mut self) {
         let archive_bytes = self.archive.as_ref().map_or(0, Archive::get_byte_count);
-        let table_bytes = self.space.get_table_bytes(&self.table);
+        let tables = (self.loader.iter().map(|it| &it.table)).chain([&self.table]);
+        let table_bytes: usize = tables.map(|it| self.space.get_table_bytes(it)).sum();
         (self.memory).set_bytes(table_bytes + archive_bytes + self.history.get_byte_count());
     }
 
@@ -231,6 +237,7 @@ impl<S: StateSpace> Shard<S> {
             self.storage.budget.record_flushed_table();
             self.flush_table(context)?;
         }
+        (self.loader).take_if(|_| self.storage.budget.get_pressure() != Pressure::None);
         self.inserted_count += (entries.len() / self.space.get_entry_length()) as u64;
         self.has_open_entries = true;
         let space = &*self.space;
@@ -432,14 +439,15 @@ impl<S: StateSpace> Shard<S> {
 
     /// Reads all blocks, after a file was unreadable. If one is damaged, keeps only the intact runs of the chain.
     pub fn recover_from_chain(&mut self) {
-        self.summaries = Summaries::default();
+        (self.summaries, self.loader) = (Summaries::default(), None);
         let sections = self.history.iterate_sections(0).chain(&self.candidates);
         let mut blocks = sections.flat_map(|section| &section.blocks);
         if self.archive.is_none()
             && !self.has_lost_file()
             && blocks.all(|it| it.read_bytes().is_ok())
         {
-            return;
+            // The files may lack blocks that are in memory, and are all that remains once the shard has moved.
+            return self.chain.rewrite_runs();
         }
         drop(blocks);
         self.chain.chain.remove_damaged_runs();

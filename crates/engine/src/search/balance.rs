@@ -9,7 +9,6 @@ use super::forecast::estimate_growth;
 use super::ledger::Ledger;
 use super::load::{Costs, Effort, Load};
 use super::placement::{Capacity, compute_weights};
-use super::shard_report::LargestShard;
 use super::step::MeasureShardsStep;
 use crate::Tuning;
 
@@ -32,18 +31,6 @@ const RESIZING_COST: f64 = 0.05;
 /// Shards move to idle members only if the rest of the search is this large, relative to the ledger.
 pub const MIN_GROWTH_FOR_MOVES: f64 = 0.05;
 const MIN_GROWTH_FOR_SPLITS: f64 = 0.5;
-/// While that is cheap, a shard is split if it has this share of a member's work, and this multiple of the mean shard.
-const MAX_SHARD_SHARE: f64 = 0.125;
-const MAX_SHARD_RATIO: f64 = 4.0;
-/// Such a split begins only once a shard exceeds those by this factor.
-const EARLY_SPLIT_MARGIN: f64 = 1.3;
-/// The time of a split: a fixed part, and the part for each entry of the largest shard.
-const SPLIT_MICROS: f64 = 100_000.0;
-const SPLIT_MICROS_PER_ENTRY: f64 = 0.5;
-/// It may take this share of the remaining time, multiplied by the factor by which the shard is too large.
-const MAX_SPLIT_SHARE: f64 = 0.007;
-/// The remaining time of a younger search is unknown.
-const MIN_EARLY_SPLIT_MICROS: u64 = 2_000_000;
 /// Speeds are noisy, so shards are resized again only once the search has grown by this factor, or for
 /// this gain.
 const RESIZING_GROWTH_FACTOR: u64 = 5;
@@ -178,47 +165,15 @@ impl Balancer {
                 && final_bytes as u64 > memory_shares::FINAL_REBALANCING.compute_bytes(limit)
     }
 
-    /// Returns the measurement that splits the shards like `largest`, if that costs little of the remaining time. Later,
-    /// such a shard could not move without unbalancing its target, and its loss would delay all members.
-    fn request_early_split(
-        &mut self,
-        largest: LargestShard,
-        ledger: &Ledger,
-    ) -> Option<MeasureShardsStep> {
-        let shard_count = ledger.sharding.boundaries.len() as f64;
-        let max_share = MAX_SHARD_SHARE.max(MAX_SHARD_RATIO * self.used_count as f64 / shard_count);
-        let split_micros = SPLIT_MICROS + SPLIT_MICROS_PER_ENTRY * largest.entry_count as f64;
-        let remaining_micros = ledger.elapsed_micros as f64 * estimate_growth(ledger);
-        let is_due = largest.share > EARLY_SPLIT_MARGIN * max_share
-            && ledger.elapsed_micros >= MIN_EARLY_SPLIT_MICROS
-            && ledger.entry_count > 2 * self.entries_at_last_attempt
-            && split_micros < MAX_SPLIT_SHARE * largest.share / max_share * remaining_micros;
-        let last_count = ledger.levels.last().filter(|_| is_due)?.entry_count;
-        self.entries_at_last_attempt = ledger.entry_count;
-        // A shard of over two parts is split.
-        let part_size = last_count as f64 / self.used_count as f64 * max_share / 2.0;
-        Some(MeasureShardsStep {
-            part_size: (part_size as u64).max(1),
-            first_level: ledger.get_level_count() - 1,
-            closes_next_level: true,
-        })
-    }
-
-    /// Returns the measurement of a move of shards, if they should move now. If commits plan the moves, they
-    /// have measured the `largest_shard`, and it only splits shards that are too large.
+    /// Returns the measurement of a move of shards, if they should move now. If commits
+    /// `are_planning` the moves, it only splits shards that are too large.
     pub fn request_measurement(
         &mut self,
         load: Load,
         ledger: &Ledger,
-        largest_shard: Option<LargestShard>,
+        are_planning: bool,
         tuning: &Tuning,
     ) -> Option<MeasureShardsStep> {
-        let are_planning = largest_shard.is_some() && !tuning.ignore_speeds;
-        if let Some(largest) = largest_shard.filter(|_| are_planning)
-            && let Some(step) = self.request_early_split(largest, ledger)
-        {
-            return Some(step);
-        }
         let (total, is_flat) = (ledger.entry_count, ledger.strategy.plan.is_none());
         let gain = self.estimate_resizing_gain(load);
         if total <= self.entries_at_last_attempt + self.entries_at_last_attempt / 4 {
@@ -373,7 +328,7 @@ mod tests {
             ..Load::default()
         };
         if balancer
-            .request_measurement(load, &ledger, None, &Tuning::default())
+            .request_measurement(load, &ledger, false, &Tuning::default())
             .is_some()
         {
             let efforts = micros.map(|micros| Effort {
@@ -435,7 +390,7 @@ mod tests {
             let step = balancer.request_measurement(
                 load,
                 &create_ledger(level_counts),
-                None,
+                false,
                 &Tuning::default(),
             );
             assert_eq!(

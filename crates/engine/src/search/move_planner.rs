@@ -10,7 +10,7 @@ use super::forecast::estimate_growth;
 use super::load::Effort;
 use super::pieces::JOIN_PIECE_DIVISOR;
 use super::position::WHOLE;
-use super::shard_report::{LargestShard, ShardReport, ShardSize};
+use super::shard_report::{ShardReport, ShardSize};
 use super::step::LevelStep;
 use crate::Tuning;
 
@@ -51,13 +51,12 @@ pub struct MovePlanner {
     lost_nanos: f64,
     /// Whether a target of moves lacks most of its share.
     has_idle_target: bool,
-    /// `None` until a commit of this epoch has measured the shards.
-    largest_shard: Option<LargestShard>,
 }
 
 impl MovePlanner {
-    pub fn get_largest_shard(&self) -> Option<LargestShard> {
-        self.largest_shard
+    /// Whether a commit of this epoch has timed the members.
+    pub fn is_active(&self) -> bool {
+        !self.speeds.is_empty()
     }
 
     pub fn has_idle_target(&self) -> bool {
@@ -250,13 +249,6 @@ impl Search {
         let thread_counts = Vec::from_iter(capacities.iter().map(|it| f64::from(it.thread_count)));
         let is_memory_scarce =
             (self.balancer).is_memory_scarce(self.pieces.load, &self.ledger, tuning);
-        let recent_count: u64 = shards.iter().map(|shard| shard.recent_entry_count).sum();
-        let largest = shards.iter().max_by_key(|shard| shard.recent_entry_count);
-        self.move_planner.largest_shard = largest.map(|shard| LargestShard {
-            share: (shard.recent_entry_count * self.balancer.used_count) as f64
-                / recent_count.max(1) as f64,
-            entry_count: shard.entry_count,
-        });
         if !tuning.ignore_speeds {
             let speeds = &mut self.move_planner.speeds;
             if speeds.is_empty() {
@@ -277,7 +269,6 @@ impl Search {
         tracing::debug!(
             excess,
             deficit,
-            largest_shard = ?self.move_planner.largest_shard,
             speed_factors = ?self.balancer.speed_factors,
             efforts = ?report.efforts,
             warming = ?report.warming,

@@ -16,14 +16,6 @@ pub struct ShardSize {
     pub is_warming: bool,
 }
 
-/// The shard with the most recent entries.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct LargestShard {
-    /// Of the recent entries of the mean member.
-    pub share: f64,
-    pub entry_count: u64,
-}
-
 /// What the members report in a commit.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct ShardReport {

@@ -110,6 +110,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Copies](design/copies.md) | Groups of eight hold each chain, a drain is a loss at a commit, and shards move to their holders |
 | [Faults on a quiet machine](design/faults-on-a-quiet-machine.md) | Turnover costs 1.1 to 1.6 times the run, and spilling 3 times |
 | [What recovery costs](design/cost-of-recovery.md) | Deltas follow the rate of losses, ranks have a backup, and shares follow the speeds |
+| [Balance under turnover](design/balance-under-turnover.md) | Restored shards are placed by their sizes, and loaded in short steps |
 | [Sorted runs](design/sorted-runs.md) | Blocks sorted on dictionary ranks, and shards that merge them instead of spilling a table |
 | [Spilling in wall time](design/spilling-in-wall-time.md) | Why threads waited under memory pressure, what was not bounded, and the cost of each step of a merge |
 | [Token workers](design/token-workers.md) | Workers without a log or a stored id, and a leader whose state is bounded under turnover |

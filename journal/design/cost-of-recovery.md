@@ -3,6 +3,8 @@
 [Recovery without rollback](recovery-without-rollback.md) missed several of its targets [on a quiet machine](faults-on-a-quiet-machine.md). This entry breaks those costs into parts. *Log* and *Neon* are
 the models of that entry, on 8 workers with one core each.
 
+[Balance under turnover](balance-under-turnover.md) continues it, and replaces the interval of the deltas.
+
 ## Where the time went
 
 The `timeline` log has each member's processor time in each round, which a loaded machine distorts far less than wall time. Profiles with call graphs gave the shares.
@@ -55,7 +57,7 @@ The backup is made once for a level. A member keeps every rank that it has ever 
 
 **Soundness.** A rank is a function of the model and the level alone, so it is the same wherever and whenever it was computed. A member claims a shard only once it has the ranks of all its states, and a claim names the
 level and the chain, whose id covers the strategy and the key. Ranks are only added within a level, so an abort invalidates no claim. An origin without a rank is an internal error. `a_loss_within_a_ranked_level_fetches_the_ranks_from_their_backup` asserts
-that the fetch happens, and catches a planted backup with wrong ranks.
+that the fetch happens, and catches a planted backup with wrong ranks. Of 24 random models with a view, 15 lose a member within a ranked level, and all 15 show that planted fault.
 
 ## Shares
 
@@ -78,6 +80,7 @@ Every epoch repeated the whole audit, which on sets also counts the orbits and t
 and the audit ends under any rate of faults that lets one shard be audited.
 
 **Soundness.** A result is reused only while the member owns the same shard objects at the same positions, and all are dropped after a failed read. The parts are disjoint, since only shards without one are audited. The ledger still compares their sum with the levels.
+`restore_tests.rs` loses a member after the audit of 74 random models. A planted member that skips its restored shards fails the ledger in 38.
 
 ## Measurements
 

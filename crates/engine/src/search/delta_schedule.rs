@@ -1,4 +1,4 @@
-//! Weighs the time of deltas against that of the pieces which a loss repeats. See `journal/design/cost-of-recovery.md`.
+//! Weighs the time of deltas against that of the pieces which a loss repeats. See `journal/design/balance-under-turnover.md`.
 
 use serde::{Deserialize, Serialize};
 

@@ -34,9 +34,13 @@ a slip in a Rumur model removes no check.
 | | Entries that stay sorted at every operation | Moves the element that a `choose` index or an alias denotes |
 | | Entries with a flag, sorted once at the end of a step | Chosen |
 
-The sort is one IR function per multiset type, called for each multiset in the write footprint of a rule. So native code, sets,
-both partial-order reductions and liveness see an ordinary program. The other options were rejected on
+The sort is an IR function, called for each multiset in the write footprint of a rule. So native code, sets,
+both partial-order reductions and liveness see an ordinary program, though sets refuse the loop of a large one. The other options were rejected on
 paper, and not built.
+
+At first all multisets of a type shared one sort function, which reached them through a reference. Its helper calls took a third of the time.
+One function per multiset runs the same IR on fixed fields. On a public MOESI model with 2,547,730 states, it took 10.4, 6.0 and 7.2 s of CPU time
+instead of 16.9, 16.2 and 15.7 s (alternating, development profile, loaded machine), with the same digest.
 
 An index variable is no value. It selects an element of the multiset over which it ranges, which is checked by address at run time,
 so aliases of the multiset work and `m2[i]` cannot reveal a position.
@@ -66,7 +70,21 @@ turned symmetry off, and said nothing about a model without scalarsets. Without 
 
 ## Evidence
 
+The corpus and nine public repositories gave 31 distinct models with these types. All of them load.
+
+| Models | Result |
+|---|---|
+| 24 | Verified, with the number of concrete states that CMurphi gives with `-nosym`; two need deadlock detection off in both |
+| 6 of those | Also the orbits and transitions of CMurphi's exhaustive `-sym1` |
+| 5 of those | Also the orbit count in their own comments |
+| 6 | A violation. CMurphi reports the same one in five, and its C++ output for the sixth does not compile. |
+| 1 | Neither checker finished in the time given, 70 s and 100 s on one core. |
+
+Two of the DASH models have fewer orbits than their comments state, 254,743 against 254,987 and 133,426 against 133,484. Those figures vary with
+CMurphi's options, as its default reduction is a heuristic. Several course models keep one scalarset unpermuted, because their start state picks the last data value.
+Three HeteroGen models get no symmetry, because the analysis cannot show that a loop over the caches sends to distinct ordered queues.
+
 Random models are compared with the interpreter in sampled states, and with a brute-force count of orbits, which also checks that each level is
-closed under the permuted scalarsets. Of the first 300, 130 were verified with a permuted multiset and 68 had a scalarset that the
-analysis rejects. For a model without the doubt, reversing the entries must not change the effects of any rule. Two planted faults, in conditions 4 and 5,
+closed under the permuted scalarsets. Of 1,500 seeds, 147 were too large, 668 were verified with a permuted multiset and 356 with a scalarset that the
+analysis rejects. None differed. For a model without the doubt, reversing the entries must not change the effects of any rule. Two planted faults, in conditions 4 and 5,
 are first caught by seeds 524 and 2,170, so a default run of 60 seeds would miss them; hand-written cases cover each condition.

@@ -11,6 +11,10 @@ use super::failures::Cause;
 use super::multisets::test_flag;
 use crate::typed::{Entries, Span};
 
+/// Up to this many multisets have a sort function each, whose accesses are inline. More share one per type,
+/// which reaches its multiset through a reference and is several times slower.
+const MAX_UNSHARED_SORTER_COUNT: usize = 256;
+
 impl Lowerer<'_> {
     /// `program` is complete but for its failures.
     pub(super) fn append_normalizations(&mut self, program: &mut Program) {
@@ -22,7 +26,8 @@ impl Lowerer<'_> {
         let commands = program.start_states.iter().chain(&program.rules);
         let write_masks =
             Vec::from_iter(commands.map(|it| analysis.get_command_footprint(it).write_mask));
-        // The functions to add, by the dimensions and the line of the first step that needs them.
+        let is_shared = multisets.len() > MAX_UNSHARED_SORTER_COUNT;
+        // The functions to add, by the dimensions and, unless they are shared, the offset of the multiset.
         let mut sorters = IndexMap::new();
         let commands = program.start_states.iter_mut().chain(&mut program.rules);
         for (command, write_mask) in commands.zip(write_masks) {
@@ -41,17 +46,22 @@ impl Lowerer<'_> {
                     ..Span::default()
                 };
                 let limit = self.intern_failure(Cause::CallLimit, span);
-                let sorter = sorters.entry(entries);
+                let sorter = sorters.entry((entries, (!is_shared).then_some(offset)));
                 let function = program.functions.len() + sorter.index();
                 sorter.or_insert_with(|| {
                     let codes = (offset..offset + entries.length)
                         .map(|it| program.layout.get_domain(it).get_codes());
-                    create_sorter(entries, &Vec::from_iter(codes), limit)
+                    create_sorter(
+                        entries,
+                        (!is_shared).then_some(offset),
+                        &Vec::from_iter(codes),
+                        limit,
+                    )
                 });
                 let address = Expr::address(Location::new(Base::State, offset), length, true);
                 statements.push(Expr::call(
                     function,
-                    vec![address],
+                    Vec::from_iter(is_shared.then_some(address)),
                     Interval::from_value(0),
                     limit,
                 ));
@@ -62,13 +72,19 @@ impl Lowerer<'_> {
     }
 }
 
-/// Returns an insertion sort of the multiset at its parameter, which takes linear time if few entries
-/// have changed. `codes` has the codes of each scalar of an entry.
-fn create_sorter(entries: Entries, codes: &[Interval], limit: FailureId) -> Function {
+/// Returns an insertion sort of the multiset at `offset` in the state, or else at its parameter. It takes
+/// linear time if few entries have changed. `codes` has the codes of each scalar of an entry.
+fn create_sorter(
+    entries: Entries,
+    offset: Option<usize>,
+    codes: &[Interval],
+    limit: FailureId,
+) -> Function {
     let (outer_label, inner_label, last) = (1, 2, entries.count as i64 - 1);
     let [end_local, position_local, temporary] = [1, 2, 3].map(|it| Location::new(Base::Local, it));
+    let base = offset.map_or(Base::Reference(0), |_| Base::State);
     let locate_entry =
-        |position| Location::new(Base::Reference(0), 0).add_index(position, entries.length);
+        |position| Location::new(base, offset.unwrap_or(0)).add_index(position, entries.length);
     let copy_entry = |target: &Location, source: &Location| {
         Expr::copy(target.clone(), source.clone(), entries.length)
     };
@@ -102,7 +118,7 @@ fn create_sorter(entries: Entries, codes: &[Interval], limit: FailureId) -> Func
         Expr::store(end_local.clone(), end.add_constant(1)),
     ]);
     Function {
-        parameter_count: 1,
+        parameter_count: offset.is_none().into(),
         body: Expr::sequence([
             Expr::store(end_local, Expr::constant(0)),
             Expr::block(outer_label, Expr::repeat(iteration, limit)),

@@ -158,6 +158,17 @@ fn loops_over_a_large_multiset_run_without_unrolling() {
     assert_eq!((result.states, result.transitions), (2, Some(1)));
 }
 
+/// Each of the two multisets that are used has 15 values.
+#[test]
+fn many_multisets_share_a_sort_function() {
+    let result = check_items(
+        "var many: array [0 .. 299] of multiset [2] of N; startstate begin end;
+         ruleset row := 0 to 299 by 299; a: N do
+           rule MultisetCount(i: many[row], true) < 2 ==> begin MultisetAdd(a, many[row]) end end",
+    );
+    assert_eq!(result.states, 15 * 15);
+}
+
 #[test]
 fn invalid_operations_are_violations() {
     for (body, message) in [

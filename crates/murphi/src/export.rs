@@ -15,11 +15,11 @@ use itertools::Itertools;
 
 use self::facts::ModelFacts;
 use self::temporaries::Temporaries;
-use crate::TypedModel;
 use crate::syntax::{ast, parse_items, tokenize_source};
 use crate::typed::{
     BinaryOperator, Domain, Expression, ExpressionKind, Quantifier, Span, Statement, StatementKind,
 };
+use crate::{TypedModel, parse_model};
 
 /// A guard copies its bounds, so the text grows exponentially with the depth of guarded bounds.
 const MAX_BOUND_DEPTH: usize = 3;
@@ -53,25 +53,42 @@ pub fn export_model(model: &TypedModel) -> Result<String, ExportError> {
         return Err(ExportError::CmurphiConstruct { construct, line });
     }
     stacker::grow(RECURSION_STACK_BYTES, || {
-        let mut exporter = Exporter::new(model, ModelFacts::new(model).into());
-        exporter.find_function_writes();
-        exporter.remove_moved_aliases();
-        exporter.rewrite_code();
-        exporter.rewrite_items(&parse_items(&model.source).expect("the model was parsed before"));
-        if let Some(Span { line, .. }) = exporter.unnamed_type_span {
-            return Err(ExportError::UnnamedType { line });
-        }
-        let mut output = exporter.apply_edits(0..model.source.len());
-        for (function, storage) in [
-            ("store_loop_bounds_", BOUND_STORAGE),
-            ("take_failure_", failures::FAILURE_STORAGE),
-        ] {
-            if output.contains(function) && !model.source.contains(storage) {
-                output.insert_str(0, storage);
-            }
-        }
-        Ok(output.split('\n').map(replace_separators).join("\n"))
+        rewrite_model(model).or_else(|error| rewrite_model(&name_types(model).ok_or(error)?))
     })
+}
+
+/// Returns `model` with names for its types, so that a variable can be declared for any value of them.
+fn name_types(model: &TypedModel) -> Option<TypedModel> {
+    let exporter = Exporter::new(model, ModelFacts::new(model).into());
+    let text = exporter.name_types(&parse_items(&model.source).ok()?);
+    let constants = (model.constants.iter()).map(|it| {
+        (
+            it.name.clone(),
+            model.types.format_value(it.type_id, it.value),
+        )
+    });
+    parse_model(&model.file_name, text, &constants.collect_vec()).ok()
+}
+
+fn rewrite_model(model: &TypedModel) -> Result<String, ExportError> {
+    let mut exporter = Exporter::new(model, ModelFacts::new(model).into());
+    exporter.find_function_writes();
+    exporter.remove_moved_aliases();
+    exporter.rewrite_code();
+    exporter.rewrite_items(&parse_items(&model.source).expect("the model was parsed before"));
+    if let Some(Span { line, .. }) = exporter.unnamed_type_span {
+        return Err(ExportError::UnnamedType { line });
+    }
+    let mut output = exporter.apply_edits(0..model.source.len());
+    for (function, storage) in [
+        ("store_loop_bounds_", BOUND_STORAGE),
+        ("take_failure_", failures::FAILURE_STORAGE),
+    ] {
+        if output.contains(function) && !model.source.contains(storage) {
+            output.insert_str(0, storage);
+        }
+    }
+    Ok(output.split('\n').map(replace_separators).join("\n"))
 }
 
 /// Replaces the characters that end a `--` comment without starting a line, which Rumur does not know.

@@ -183,14 +183,39 @@ fn exported_terminal_may_fail_on_an_undefined_result() {
     sandbox.check_model("--deadlock off", 0);
 }
 
+#[test]
+fn exported_terminal_may_use_a_value_of_an_unnamed_type() {
+    let sandbox = Sandbox::new(
+        "const SIDE: 0; var x: 0..1; left, right: record phase: enum { Done }; id: scalarset(2); end;
+        function is_done(): boolean; begin alias side: x = 0 ? left : right do return side.phase = Done; end; end;
+        startstate begin x := SIDE; left.phase := Done; end; terminal is_done();",
+    );
+    let exports = ["", "--const SIDE=1"].map(|it| {
+        sandbox
+            .run_command(&format!("export model.m {it}"), 0)
+            .stdout
+    });
+    for (text, exit_code) in exports.into_iter().zip([0, 1]) {
+        assert_eq!(text.trim_end().lines().count(), 3, "{text}");
+        sandbox.write_file("model.m", text);
+        sandbox.check_model("--deadlock stuck", exit_code);
+    }
+    for locals in [
+        "phases: array [0..1] of Phase; Phase: boolean;",
+        "phases: array [0..1] of enum { Set };",
+    ] {
+        assert_exported_terminal_holds(locals, "clear phases; phases[take(n)] := phases[n]");
+    }
+}
+
 /// Known issue: the export needs a variable for the alias, and cannot write its type.
 #[test]
 #[should_panic(expected = "declare its type by name")]
-fn known_issue_exported_terminal_may_use_a_value_of_an_unnamed_type() {
+fn known_issue_exported_terminal_may_use_a_type_that_a_parameter_declares() {
     let sandbox = Sandbox::new(
-        "var x: 0..1; left, right: record phase: enum { Done }; end;
-        function is_done(): boolean; begin alias side: x = 0 ? left : right do return side.phase = Done; end; end;
-        startstate begin x := 0; end; terminal is_done();",
+        "function is_done(left: array [0..0] of scalarset(2)): boolean;
+        begin alias side: isundefined(left[0]) ? left : left do return isundefined(side[0]); end; end;
+        var ids: array [0..0] of scalarset(2); startstate begin end; terminal is_done(ids);",
     );
     sandbox.run_command("export model.m", 0);
 }
@@ -319,7 +344,7 @@ fn exported_terminal_reads_an_index_and_an_argument_before_a_later_write() {
 }
 
 #[test]
-fn export_refuses_an_overwritten_operand_of_an_unnamed_type() {
+fn exported_terminal_may_have_an_overwritten_operand_of_an_unnamed_type() {
     let sandbox = Sandbox::new(
         "var x: 0..1; type Row: record mark: enum { Unset, Set }; end;
         function reset(var row: Row): boolean; begin row.mark := Unset; return true; end;
@@ -328,8 +353,8 @@ fn export_refuses_an_overwritten_operand_of_an_unnamed_type() {
         startstate begin x := 0; end; terminal is_done();",
     );
     sandbox.check_model("--deadlock stuck", 0);
-    let output = sandbox.run_command("export model.m", 2);
-    assert_contains(&output.stderr, "line 4: to export a `terminal`");
+    sandbox.write_file("model.m", sandbox.run_command("export model.m", 0).stdout);
+    sandbox.check_model("--deadlock stuck", 0);
 }
 
 #[test]

@@ -3,7 +3,9 @@
 use itertools::Itertools;
 
 use super::{Edit, Exporter};
-use crate::syntax::ast::{Body, Domain, Item, NameGroup, Quantifier, Section, Type, TypeKind};
+use crate::syntax::ast::{
+    Body, Domain, Item, ItemKind, NameGroup, Quantifier, Section, Type, TypeKind,
+};
 use crate::typed::Span;
 
 /// Returns the keyword of `section` and the span of each of its declarations.
@@ -21,17 +23,21 @@ pub(super) fn list_declarations(section: &Section) -> (&'static str, Vec<Span>) 
     }
 }
 
-/// Appends the `enum` types in `binding` that belong to several names. `is_shared` tells whether
-/// `binding` does.
-fn list_shared_enums(binding: &NameGroup<Type>, is_shared: bool, enums: &mut Vec<Span>) {
+/// Appends the `enum` and `scalarset` types in `binding`, each with whether it belongs to several names.
+/// `is_shared` tells whether `binding` does.
+fn list_nominal_types<'t>(
+    binding: &'t NameGroup<Type>,
+    is_shared: bool,
+    types: &mut Vec<(&'t Type, bool)>,
+) {
     let is_shared = is_shared || binding.names.len() > 1;
     let mut pending = vec![&binding.value];
     while let Some(node) = pending.pop() {
         match &node.node {
-            TypeKind::Enum(_) if is_shared => enums.push(node.span),
+            TypeKind::Enum(_) | TypeKind::Scalarset(_) => types.push((node, is_shared)),
             TypeKind::Array { index, element } => pending.extend([&**element, &**index]),
             TypeKind::Record(fields) => {
-                (fields.iter()).for_each(|it| list_shared_enums(it, is_shared, enums));
+                (fields.iter()).for_each(|it| list_nominal_types(it, is_shared, types));
             }
             _ => {}
         }
@@ -41,18 +47,55 @@ fn list_shared_enums(binding: &NameGroup<Type>, is_shared: bool, enums: &mut Vec
 impl Exporter<'_> {
     /// Rumur repeats the type of `x, y: T` for each name, so an `enum` in it gets a declaration of its own.
     pub(super) fn rewrite_section(&mut self, section: &Section) {
+        self.extract_types(section, |syntax, is_shared| {
+            (is_shared && matches!(syntax.node, TypeKind::Enum(_)))
+                .then(|| format!("Enum_{}_", syntax.span.start))
+        });
+    }
+
+    /// Returns the source with a first name for each `enum` and `scalarset` in the sections of the model and
+    /// of its functions. Equal enums are one type, so they get equal names.
+    pub(super) fn name_types(mut self, items: &[Item]) -> String {
+        let sections = items.iter().flat_map(|item| match &item.node {
+            ItemKind::Section(section) => std::slice::from_ref(section),
+            ItemKind::Function(function) => &function.body.sections,
+            _ => &[],
+        });
+        for section in sections {
+            self.extract_types(section, |syntax, _| {
+                Some(match &syntax.node {
+                    TypeKind::Enum(members) => {
+                        format!("Enum_{}_", members.iter().map(|it| &it.node).join("_"))
+                    }
+                    _ => format!("Scalarset_{}_", syntax.span.start),
+                })
+            });
+        }
+        let length = self.model.source.len();
+        self.apply_edits(0..length)
+    }
+
+    /// Gives a declaration of its own to each `enum` and `scalarset` in `section` for which
+    /// `create_name(type, is_shared)` has a name.
+    fn extract_types(
+        &mut self,
+        section: &Section,
+        create_name: impl Fn(&Type, bool) -> Option<String>,
+    ) {
         let (Section::Types(bindings) | Section::Variables(bindings)) = section else {
             return;
         };
         let (keyword, spans) = list_declarations(section);
         for (binding, span) in bindings.iter().zip(spans) {
-            let mut enums = Vec::new();
-            list_shared_enums(binding, false, &mut enums);
-            for span_of_enum in enums {
-                let name = format!("Enum_{}_", span_of_enum.start);
-                let members = self.format_span(span_of_enum, |_| {});
-                self.insert_text(span.start, format!("type {name}: {members}; {keyword} "));
-                self.replace_text(span_of_enum.start, span_of_enum.end, name);
+            let mut types = Vec::new();
+            list_nominal_types(binding, false, &mut types);
+            for (syntax, is_shared) in types {
+                let Some(name) = create_name(syntax, is_shared) else {
+                    continue;
+                };
+                let definition = self.format_span(syntax.span, |_| {});
+                self.insert_text(span.start, format!("type {name}: {definition}; {keyword} "));
+                self.replace_text(syntax.span.start, syntax.span.end, name);
             }
         }
     }

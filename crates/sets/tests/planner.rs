@@ -263,3 +263,32 @@ fn a_node_larger_than_a_chunk_survives_collection_and_encoding() {
         Err(SetError::Malformed)
     );
 }
+
+#[test]
+fn a_tuning_samples_an_earlier_closure_if_the_last_is_too_large() {
+    let (_, model) = compile_text(
+        "var count: 0 .. 9999; flag: boolean; startstate begin count := 0; flag := false; end;
+         rule count < 9999 ==> begin count := count + 1; end; rule begin flag := true; end;",
+    );
+    let plan = postcard::to_stdvec(&(vec![vec![0_u32, 1]], 0_usize, false)).unwrap();
+    let plan: Plan = postcard::from_bytes(&plan).unwrap();
+    let space = Arc::new(SetSpace::new(
+        model,
+        &plan,
+        1 << 30,
+        CancellationToken::default(),
+        1,
+    ));
+    let context = &mut space.create_context();
+    let counts = [9990, 1].map(|code| {
+        let start = context.create_singleton(&[code]).unwrap();
+        let closed = context.close_set(&[0], start).unwrap();
+        context.count_states(closed).unwrap()
+    });
+    assert!(counts[0] < 40 && counts[1] > 9000, "{counts:?}");
+    let samples = [0.001, 1.0].map(|it| format!("{:?}", ClosureSample::new(context, &plan, it, 0)));
+    assert_eq!(
+        samples,
+        counts.map(|it| format!("Some(a sample of {it} edges)"))
+    );
+}

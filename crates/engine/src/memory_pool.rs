@@ -39,6 +39,11 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Huge pages blur a limit below this.
 const MIN_HUGE_PAGE_LIMIT: u64 = 2 << 30;
 
+thread_local! {
+    /// [`MemoryPool::release_count`] at the thread's last call of [`MemoryPool::release_thread_memory`].
+    static SEEN_RELEASE_COUNT: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
 /// Leaves a margin for the executable's pages, and for growth until a stop takes effect.
 fn compute_usable_bytes(limit: u64) -> u64 {
     let executable_bytes = memory_shares::EXECUTABLE_MARGIN.compute_bytes(limit);
@@ -148,9 +153,13 @@ impl MemoryPool {
     /// the last call. No other thread can release it, so every thread that allocates batches calls
     /// this regularly.
     pub fn release_thread_memory(&self) {
-        thread_local!(static SEEN_COUNT: Cell<u64> = const { Cell::new(0) });
         let release_count = self.release_count.load(Relaxed);
-        if SEEN_COUNT.replace(release_count) != release_count {
+        let is_due = match SEEN_RELEASE_COUNT.replace(Some(release_count)) {
+            Some(seen_count) => seen_count != release_count,
+            // A release covers the whole process and splits its huge pages, and the walks often start a thread.
+            None => self.is_congested.load(Relaxed),
+        };
+        if is_due {
             let _guard = self.release_lock.read();
             release_free_memory();
         }
@@ -158,7 +167,7 @@ impl MemoryPool {
 
     /// Returns free memory to the system, and then the size of the process.
     fn release_memory(&self) -> u64 {
-        self.release_count.fetch_add(1, Relaxed);
+        SEEN_RELEASE_COUNT.set(Some(self.release_count.fetch_add(1, Relaxed)));
         self.release_thread_memory();
         measure_anonymous_bytes()
     }

@@ -29,6 +29,9 @@ Processor seconds of `t4_l4` on 6 threads, each beside an unchanged run on the s
 | `MADV_COLLAPSE`, or a new mapping for each large block | | Not built. Each takes the lock of the address space, and neither covers small blocks. |
 | **No timed purge while huge pages are allowed. Beyond 1 GiB the monitor tolerates as much free memory as is charged.** | | Chosen. Near the limit everything is released, as before. |
 
+That left only 54% to 70% of a run on 32 cores in huge pages. Backtraces of the remaining purges showed new threads: each took the releases from before its start for a request, and purged the whole process.
+A thread's first check now releases memory only near the limit.
+
 ## The other changes
 
 One core ran two builds at once, each with 4 threads, to 15.6 million states. Runs on different cores differed by up to 1.4 times, which had hidden every effect. All changes together took 69 s against 78.
@@ -47,6 +50,12 @@ One core ran two builds at once, each with 4 threads, to 15.6 million states. Ru
 
 These gained nothing, and were not kept: batches of 256 and 512 states instead of 128 (57.0 to 59.4 s, and 61.5 to 60.9), inner lookups of long keys without a branch, and prefetches of item lists.
 Buffers of 512 entries for each shard took 59.4 s against 61.5, for four times their memory.
+
+In three pairs each, the changes of the table took `t3_l3` on one thread from 60, 76 and 69 s to 57, 68 and 64, and the commit protocol to depth 21 on 4 threads from 48, 46 and 43 s to 44, 42 and 40. Neither was tuned to.
+Kafka 3.5, which has 2.4 million states, did not change.
+
+On 32 cores the first run with them was no faster: 1.32 billion states in 351 s. It also had narrower keys in the tables, and so far more inner groups, and each check of the caches visited all of those. That took 10% to 15% of the samples.
+The groups are now measured after work in proportion to their number, so their charged memory can lag by about two entries per group.
 
 ## Soundness
 

@@ -51,25 +51,36 @@ A planted loader that skips a block ends 57 of them as an internal error, and on
 
 | Option | Why not |
 |---|---|
-| Split large shards early, while that is cheap | Built, and removed by the commit *Remove the early split of large shards*. The largest shard grew from 0.08 of a share at the start to 0.54 at the end, so it is not visible while a split is cheap. Two of four runs without faults spent 1.8 and 2.5 s on splits, with no better balance. |
+| Split large shards early, while that is cheap | Built, and removed by the commit *Remove the early split of large shards*. The largest shard grew from 0.08 of a share at the start to 0.54 at the end, so it is not visible while a split is cheap. Two of four runs without faults spent 1.8 and 2.5 s on splits, with no better balance. I blamed that on this rule, but one of three runs without it spent 4.1 s, so the older rule does it too. |
 | Spread each key over several shards | Each block would have several times the distinct values, and moves would separate a key's states |
 | Close a restored level by one scan, without loading | It saves about half of one loading, and is repeated in every level |
 | Keep the aborted piece | It is 0.6 s a loss, and needs the counters for each link that [the design](recovery-without-rollback.md#options) avoids |
-| Evict a very slow member sooner | A stall of 3 s must evict nobody, and the two look alike until then |
+| Evict a very slow member sooner | A stall of 3 s must evict nobody, and the two look alike until then. A member that sheds its shards within the epoch would need no eviction; that was not built. |
 
 ## Measurements
 
-Four groups of 8 workers ran side by side on 32 quiet virtual cores. Each figure is one run, as a ratio to the mean run without faults: 81.6, 86.5, 91.5 and 92.9 s for the log, and 90.8 s for Neon.
-All had the same count and digest. The build still had the early split. The power loss kills every node, but keeps the page cache.
+Four groups of 8 workers ran side by side on 32 quiet virtual cores. Each figure is one run, as a ratio to the mean run without faults of its build. All had the same count and digest.
+*First* still had the early split, and *Second* is e803d39a.
 
-| Fault | Log before | Log | Neon | Target |
-|---|---|---|---|---|
-| A wipe every 10 s | 1.27, 1.34 | 1.07, 1.12, 1.15 | 1.23 | 1.3 |
-| A drain every 10 s | 1.29, 1.35 | 0.95, 1.06, 1.14 | 1.10 | 1.15 |
-| Power loss at 80% | 1.17, 1.32 | 0.96, 1.06 | | 1.15 |
-| One loss at 50%; at 85% | 1.04 to 1.15 | 0.97; 1.04 | | 1.10; 1.04 |
-| Three of eight at 50% | 1.30 | 1.11 | | 1.5 |
-| A tenth of a core from 25% on | 1.16 | 1.17, 1.20 | | 1.15 |
-| Deltas and copy threads, of the processor time without faults | | 2.5 to 4.6% | 1.9% | 6%; 3% |
+| Fault | Log before | Log, first | Log, second | Neon, first | Target |
+|---|---|---|---|---|---|
+| None, seconds | 76 to 95 | 81.6, 86.5, 91.5, 92.9 | 82.4, 89.6, 93.9 | 90.8 | |
+| A wipe every 10 s | 1.27, 1.34 | 1.07, 1.12, 1.15 | 1.14, 1.22 | 1.23 | 1.3 |
+| A drain every 10 s | 1.29, 1.35 | 0.95, 1.06, 1.14 | 1.02, 1.05 | 1.10 | 1.15 |
+| Power loss at 80% | 1.17, 1.32 | 0.96, 1.06 | 1.00 | | 1.15 |
+| One loss at 50%; at 85% | 1.04 to 1.15 | 0.97; 1.04 | | | 1.10; 1.04 |
+| Three of eight at 50% | 1.30 | 1.11 | | | 1.5 |
+| A tenth of a core from 25% on | 1.16 | 1.17, 1.20 | 1.06, 1.08 | | 1.15 |
+| A disk of 5 MB/s | 0.94 | | 0.97, 0.97 | | 1.15 |
+| Deltas and copy threads, of the processor time without faults | | 2.5 to 4.6% | 1.7 to 3.9% | 1.9% | 6%; 3% |
 
-The last row excludes the sorting of levels, 7 to 9%, which pieces need too, and the copies' part of the network threads, which take 2 to 3% in all.
+The last row excludes the sorting of levels, 7 to 9%, which pieces need too, and the copies' part of the network threads, which take 2 to 3% in all. The power loss kills every node, but keeps the page cache.
+The slow disk delays one worker's `pwrite` calls, and the slow worker is stopped for 90 of every 100 ms.
+
+The runs without faults vary by 7% each way, which explains the ratios below 1. So the timelines say more. A drain took 0.3 to 0.5 s in stops, commits and moves. A wipe took 0.9 to 1.3 s in aborted and replayed pieces, and
+0.3 s in further deltas. Both also lack a member for about 2 s. A power loss stopped the search for 2.0 to 2.6 s, and one timeline showed about 2 s of loading.
+
+**A tenth of a core does not hold reliably.** Nothing between the two builds concerns it. The eviction takes about 6 s, and seven workers cost 1.11 by themselves.
+
+128 workers as processes on those cores searched Neon in 53.4 s, and in 58.6 s with three wipes, one every 15 s. A new epoch began 0.1 to 0.2 s after a wipe, and its inventory took 0.1 s. Each member still receives the inventories of all,
+an estimated 3 MB with 600 members; that was not measured.

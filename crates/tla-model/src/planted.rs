@@ -18,6 +18,8 @@ pub enum PlantedFault {
     UnfilteredRead,
     /// A successor skips a conjunct although it has changed the bag whose size is in the key of that.
     UnwatchedSize,
+    /// The size of a set omits its first flags.
+    UncountedFlags,
     /// A size that is summed from the flags counts each key once.
     UnweightedFlags,
     /// A branch that ends early leaves the items of its constructors on the stack.

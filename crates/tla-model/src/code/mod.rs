@@ -150,6 +150,8 @@ pub struct Routines {
     pub cell_count: usize,
     /// The cells of constant definitions, which TLC evaluates as values even in an action.
     pub definition_cells: rustc_hash::FxHashSet<usize>,
+    /// The sets of the field names of all record constructors.
+    pub record_domains: std::collections::BTreeSet<Value>,
     pub variable_count: usize,
     /// The last variable is `TLCGet("level")`.
     pub has_level_variable: bool,

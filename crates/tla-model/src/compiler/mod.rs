@@ -299,6 +299,7 @@ impl<'a> Compiler<'a> {
             }
             ExprKind::Record(fields) => {
                 let (domain, items) = self.compile_fields(fields, environment, context)?;
+                self.routines.record_domains.insert(domain);
                 NodeKind::Record(domain, items)
             }
             ExprKind::RecordSet(fields) => {

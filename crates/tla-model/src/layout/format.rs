@@ -80,6 +80,19 @@ impl Formats {
         }
     }
 
+    /// Gives each of `domains` a short code in the universal format. A kind of message that no sample has would
+    /// otherwise spell out its field names, which takes more bits than its values.
+    pub fn list_domains(&mut self, domains: Vec<Value>) {
+        let domain_format = self.formats.len();
+        self.formats
+            .push(vec![create_listed_case(domains), Case::Other]);
+        for case in &mut self.formats[UNIVERSAL_FORMAT] {
+            if let Case::Function(format, _) = case {
+                *format = domain_format;
+            }
+        }
+    }
+
     /// Adds a format for sets of unsampled elements that resemble `elements`.
     pub fn infer_set_format(&mut self, store: &Store, elements: &Samples) -> usize {
         let element_format = self.infer_format(store, elements, false);

@@ -94,6 +94,13 @@ pub fn describe_asymmetry(cause: String) -> String {
     format!("{cause}; sets may run with --symmetry off")
 }
 
+fn create_formats(evaluator: &mut Evaluator) -> Formats {
+    let routines = evaluator.routines.clone();
+    let mut formats = Formats::new(evaluator.get_store(), routines.symbols.clone());
+    formats.list_domains(routines.record_domains.iter().copied().collect());
+    formats
+}
+
 fn raise_headroom(percent: usize) -> usize {
     (percent * 3 / 2).min(1 << 24)
 }
@@ -139,9 +146,10 @@ impl LayoutSamples {
                 let samples = sampler.collect_samples(names.len(), is_exhaustive);
                 let values = samples.iter().flat_map(Samples::list_values);
                 check_tree_sizes(sampler.evaluator.get_store(), values, MAX_VALUE_DEPTH)?;
+                let formats = create_formats(&mut sampler.evaluator);
                 let inference = infer_templates(
                     sampler.evaluator.get_store(),
-                    &specification.symbols,
+                    formats,
                     &system.group,
                     &samples,
                     false,
@@ -242,11 +250,11 @@ impl LayoutSamples {
     }
 
     /// Makes the layout hold the samples and the values that they predict. It must then be closed.
-    pub fn predict_values(&mut self, specification: &Specification, system: &System) {
-        let store = self.evaluator.get_store();
+    pub fn predict_values(&mut self, system: &System) {
+        let formats = create_formats(&mut self.evaluator);
         self.inference = infer_templates(
-            store,
-            &specification.symbols,
+            self.evaluator.get_store(),
+            formats,
             &system.group,
             &self.samples,
             true,

@@ -189,7 +189,7 @@ pub fn lower_specification(
                 true => budget / SATURATED_OVERFLOW_SEARCH_DIVISOR,
                 false => budget,
             };
-            samples.predict_values(specification, &system);
+            samples.predict_values(&system);
             let mut assembly = assemble(&samples, false).ok()?;
             assembly.add_seeds(&system, &seeds);
             if is_complete {

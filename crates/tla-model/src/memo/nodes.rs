@@ -263,6 +263,7 @@ pub fn trace_bag(shape: usize, inputs: &Inputs, tracer: &mut impl Tracer) {
     (shape.kind.get_runs().iter()).for_each(|run| tracer.read_bits(run.bits, u32::MAX));
     let scalar_count = match shape.kind {
         ShapeKind::Cells(_) => shape.slots.len(),
+        ShapeKind::Set { .. } => 1,
         _ => BAG_SCALAR_COUNT,
     };
     (shape.slots.end - scalar_count..shape.slots.end).for_each(|slot| tracer.read_slot(slot));

@@ -14,7 +14,8 @@ use crate::{Reference, load_specification};
 const SEED_COUNT: u64 = 24;
 const WALK_COUNT: usize = 24;
 const BATCH_COUNT: usize = 60;
-const FAULTS: [PlantedFault; 7] = [
+const FAULTS: [PlantedFault; 8] = [
+    PlantedFault::UncountedFlags,
     PlantedFault::UnwatchedSize,
     PlantedFault::UndeferredNode,
     PlantedFault::IgnoredRefutation,
@@ -37,12 +38,13 @@ Send == \E p \in Process, round \in {0, 2, 4} \cup (IF clock > 5 THEN {1, 3} ELS
   /\ \/ messages' = messages \cup {Letter(round, p)} /\ UNCHANGED network
      \/ network' = network (+) SetToBag({Letter(round, p)}) /\ UNCHANGED messages
 Tick == \E p \in Process : term' = [term EXCEPT ![p] = (@ + 1) % 4] /\ UNCHANGED <<clock, messages, network, last>>
-Bound == BagCardinality(network) <= 6 /\ Cardinality({letter \in messages : letter.round % 2 = 1}) <= 2
+Bound == BagCardinality(network) <= 6 /\ Cardinality(messages) <= 8 /\ Cardinality({letter \in messages : letter.round % 2 = 1}) <= 2
 Invariant == Cardinality(DOMAIN network) < 6 \/ \A letter \in DOMAIN network : letter.round # term[letter.sender] + 1
 ";
 
 /// The last ones fail in some states.
-const GUARDS: [&str; 12] = [
+const GUARDS: [&str; 13] = [
+    "Cardinality(messages) % 3 # term[message.sender]",
     "message.round >= term[message.sender]",
     "message.round # term[message.sender] + last",
     r"\E p \in Process : p # message.sender /\ term[p] = message.round",

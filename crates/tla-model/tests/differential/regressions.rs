@@ -448,3 +448,30 @@ fn known_issue_a_full_overflow_area_does_not_start_the_search_again() {
         state = expansion.get_successors()[..state.len()].to_vec();
     }
 }
+
+#[test]
+fn records_of_an_unsampled_kind_fit_a_small_overflow_area() {
+    let definitions = r"VARIABLES clock, last
+        Init == clock = 0 /\ last = 0
+        Next == /\ clock' = (clock + 1) % 9
+                /\ last' = IF clock < 7 THEN 0 ELSE [a |-> 0, b |-> 0, c |-> 0, d |-> 0, e |-> 0, f |-> 0, j |-> clock]";
+    let specification = load_definitions(definitions, "INIT Init NEXT Next");
+    let options = LoweringOptions {
+        max_depth: Some(6),
+        skips_overflow_search: true,
+        ..LoweringOptions::default()
+    };
+    let lowered = lower_specification(&specification, &options, &|_| Instance::default()).unwrap();
+    let (model, mut expansion) = (lowered.get_model(), Expansion::default());
+    let (mut expander, mut state) = (model.clone().create_expander(), get_start_state(&*model));
+    for _ in 0..8 {
+        expander.expand_states(&state, None, &mut expansion, &mut []);
+        assert_eq!(expansion.failures, []);
+        state = expansion.get_successors().to_vec();
+    }
+    assert!(
+        lowered.decode_state(&state)[1]
+            .to_string()
+            .contains("j |-> 7")
+    );
+}

@@ -197,6 +197,8 @@ pub struct LowerRequest {
     pub rejected_scalarsets: BTreeMap<String, String>,
     /// The last result of [`Encoding::widen_layout`] in this run.
     pub layout_hint: Option<String>,
+    /// No search or walk of the run ends at a deadlock.
+    pub ignores_deadlocks: bool,
     /// No search or walk of the run expands a state at this depth.
     pub max_depth: Option<u32>,
 }

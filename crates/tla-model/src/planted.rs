@@ -12,6 +12,8 @@ pub enum PlantedFault {
     IgnoredRefutation,
     /// A fork that is followed by its flags skips the elements that have none.
     SkippedRemainder,
+    /// Such a fork has one branch for a key without a flag, whatever its count.
+    IgnoredCount,
     /// Such a fork visits those elements first.
     UnmergedOther,
     /// The filter of a fork drops a flag whose branch has ended after reads that its key omits.

@@ -56,6 +56,7 @@ pub fn compile_model(
             true => spec.adjustments.set_layout_hint.clone(),
             false => spec.adjustments.layout_hint.clone(),
         },
+        ignores_deadlocks: settings.deadlock == DeadlockMode::Off,
         max_depth: spec.options.max_depth,
         ..LowerRequest::default()
     };

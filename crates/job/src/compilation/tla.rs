@@ -170,6 +170,7 @@ impl SourceModel for TlaSource {
             is_for_sets: request.is_for_sets,
             layout_hint: request.layout_hint.clone().unwrap_or_default(),
             max_depth: request.max_depth,
+            ignores_deadlocks: request.ignores_deadlocks,
             warmup_row_count: WARMUP_ROW_COUNT,
             skips_overflow_search: !request.is_for_sets,
             sample_cache: self.sample_cache.clone(),

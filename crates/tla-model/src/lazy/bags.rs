@@ -69,6 +69,18 @@ pub fn assume_flag(reader: &mut StateReader, shape: usize, flag: usize) {
     add_known_count(reader, shape, key, count);
 }
 
+/// Reads the count of `key` if the remainder of `shape` has it. At the start of the branch of that key, a fork answers
+/// this query itself. A later read would put the whole remainder into the key of a table.
+pub fn read_other_count(reader: &mut StateReader, shape: usize, key: Value) -> Fallible<()> {
+    if get_map(reader.get_layout(), shape)
+        .find_key_flags(key)
+        .is_none()
+    {
+        read_projection(reader, shape - 1, key)?;
+    }
+    Ok(())
+}
+
 fn add_known_count(reader: &mut StateReader, shape: usize, key: Value, count: Value) {
     find_known_count(reader, shape, key);
     let stamp = reader.recorder.get_path_stamp();

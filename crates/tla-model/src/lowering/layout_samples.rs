@@ -114,7 +114,7 @@ impl LayoutSamples {
         initial_states: &[Value],
         witnesses: &[Value],
         sampling_steps: Option<u64>,
-        max_depth: Option<u32>,
+        (max_depth, checks_deadlock): (Option<u32>, bool),
     ) -> Fallible<Self> {
         let mut names = specification.variables.clone();
         let segments = list_segments(system, &mut names);
@@ -136,8 +136,8 @@ impl LayoutSamples {
             } else {
                 MAX_SHALLOW_DEPTH
             };
-            let ends_early = witnesses.is_empty()
-                && sampler.get_violation_depth(specification.check_deadlock) <= max_depth;
+            let ends_early =
+                witnesses.is_empty() && sampler.get_violation_depth(checks_deadlock) <= max_depth;
             let mut increment = budget / 4;
             let is_last = is_exhaustive || ends_early || budget >= max_budget || sampler.is_full();
             if is_last

@@ -111,7 +111,10 @@ pub fn lower_specification(
             &initial_states,
             &witnesses,
             sampling_steps,
-            options.max_depth,
+            (
+                options.max_depth,
+                specification.check_deadlock && !options.ignores_deadlocks,
+            ),
         )
         .map_err(describe_fault)
     };

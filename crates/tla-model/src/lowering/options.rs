@@ -34,6 +34,8 @@ pub struct LoweringOptions {
     pub layout_hint: String,
     /// No state at this depth is expanded, so the layout need not suit deeper ones.
     pub max_depth: Option<u32>,
+    /// A deadlock does not end the search, whatever the configuration says, so the layout must suit the states beyond it.
+    pub ignores_deadlocks: bool,
     /// Replaces the adaptive budget for sampling, in evaluated expressions. Tests use it to make
     /// layouts overflow.
     #[cfg(feature = "planted-faults")]

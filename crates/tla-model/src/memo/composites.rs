@@ -56,8 +56,23 @@ impl Forest {
         self.find_list_cell(node + 3, elements)
     }
 
-    /// Returns the cell for an `element` without a flag of the `node` of a [`CompositeNode::Each`].
-    pub fn find_element_cell(&self, node: usize, element: Value) -> Option<usize> {
-        find_edge(&self.nodes, node + 1, element.0)
+    /// Returns the cell for an `element` without a flag of the `node` of a [`CompositeNode::Each`]. For a key of the remainder
+    /// of a bag, `count` is that slot and the count, and the cell is the one after its read.
+    pub fn find_element_cell(
+        &self,
+        node: usize,
+        element: Value,
+        count: Option<(usize, Value)>,
+    ) -> Option<usize> {
+        let cell = find_edge(&self.nodes, node + 1, element.0)?;
+        match (self.nodes[cell], count) {
+            (node @ FIRST_NODE.., Some((slot, count)))
+                if self.nodes[node as usize..]
+                    .starts_with(&[create_header(PROJECTION, slot), element.0]) =>
+            {
+                find_edge(&self.nodes, node as usize + 2, count.0)
+            }
+            _ => Some(cell),
+        }
     }
 }

@@ -4,8 +4,12 @@ use fleetcheck_flat::run_vectorized;
 
 use super::reads::{Read, find_row_word};
 use super::{RowBatch, TableContext};
-use crate::layout::{BAG_SCALAR_COUNT, ShapeKind};
+use crate::layout::{BAG_SCALAR_COUNT, ShapeKind, get_keys};
 use crate::planted::PlantedFault;
+use crate::value::Value;
+
+/// An element without a flag. A key of a bag has the slot of the remainder, and its count.
+pub type OtherElement = (Value, Option<(usize, Value)>);
 
 /// The flags with one weight in one word of a row.
 #[derive(Clone, Copy)]
@@ -91,6 +95,37 @@ impl FlagReader {
         let flags = self.words.iter().map(|it| (it.word, it.mask));
         (flags.chain(self.scalar_bits)).any(|(word, bits)| mask[word] & bits != 0)
             && !PlantedFault::UnwatchedSize.is_planted()
+    }
+
+    /// Lists the elements of the remainder in `row`, in ascending order. A key of a bag has that slot and its count.
+    #[inline]
+    pub fn list_remainder<'a>(
+        &self,
+        context: &'a TableContext,
+        row: &[u64],
+    ) -> impl DoubleEndedIterator<Item = OtherElement> + use<'a> {
+        let (codec, slots) = (
+            &context.runner.evaluator.reader.inputs.codec,
+            &context.layout.slots,
+        );
+        let shape = &codec.layout.shapes[self.shape];
+        let (index, side) = (
+            shape.slots.end - 1,
+            usize::from(shape.slots.end > slots.len()),
+        );
+        let slot = &slots[index - side * slots.len()];
+        let code = slot.get_code(&row[side * context.layout.word_count..]);
+        let remainder = codec.dictionaries[slot.dictionary as usize].get_value(code);
+        let (elements, counts) = match shape.kind {
+            ShapeKind::Set { .. } => (codec.store.get_items(remainder), &[][..]),
+            _ => (
+                get_keys(&codec.store, remainder),
+                codec.store.get_items(remainder),
+            ),
+        };
+        let get_count = move |position| counts.get(position).map(|&count| (index, count));
+        (elements.iter().enumerate())
+            .map(move |(position, &element)| (element, get_count(position)))
     }
 
     /// Returns the answer to [`Query::BagSize`](crate::memo::Query) in the loaded row.

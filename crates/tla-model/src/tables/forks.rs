@@ -7,14 +7,14 @@ use fleetcheck_model::iterate_bits;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::flags::{FlagReader, FlagWord};
+use super::flags::{FlagReader, FlagWord, OtherElement};
 use super::group::Site;
 use super::items::Item;
 use super::learning::Groups;
 use super::narrowing::{RowSampler, select_allowed_bits};
 use super::reads::ReadTracer;
 use super::{MaskedTable, RowBatch, TableContext};
-use crate::layout::{Halt, ShapeKind, get_keys};
+use crate::layout::Halt;
 use crate::memo::{CellContent, Stop};
 use crate::planted::PlantedFault;
 use crate::value::Value;
@@ -25,6 +25,7 @@ const UNRESOLVED: Item = Item(u32::MAX);
 const ITEMS_PER_SAMPLED_ROW: u64 = 256;
 /// The filter has at most this many entries per row of its sample.
 const ENTRIES_PER_SAMPLED_ROW: usize = 8;
+const MAX_OTHER_COUNT: usize = 1 << 16;
 
 /// The flags of one word under one key of the filter.
 #[derive(Clone, Copy)]
@@ -43,10 +44,11 @@ pub struct FlagFork {
     flags: FlagReader,
     /// By flag.
     items: Vec<Item>,
-    /// By element of the remainder, the number of flags before it, and its item.
-    others: FxHashMap<Value, (usize, Option<Item>)>,
+    /// By the index of some candidates, and an element of the remainder with its count: the number of flags before it, and
+    /// its item, unless that leads to nothing.
+    others: FxHashMap<(u32, Value, Value), Option<(u32, Item)>>,
     /// Those of the current row that remain, in descending order.
-    other_items: Vec<(usize, Item)>,
+    other_items: Vec<(u32, Item)>,
     filter_bits: Vec<u64>,
     /// Each value is an index into `candidates`.
     filter: MaskedTable,
@@ -119,6 +121,21 @@ impl FlagFork {
         }
     }
 
+    fn count_flags_before(&self, context: &TableContext, element: Value) -> u32 {
+        let inputs = &context.runner.evaluator.reader.inputs;
+        let is_merged = !PlantedFault::UnmergedOther.is_planted();
+        let (mut start, mut end) = (0, self.flags.flag_count * usize::from(is_merged));
+        while start < end {
+            let middle = start.midpoint(end);
+            let flagged = inputs.get_flagged_element(self.flags.shape, middle);
+            match inputs.codec.store.compare_values(flagged, element).is_lt() {
+                true => start = middle + 1,
+                false => end = middle,
+            }
+        }
+        start as u32
+    }
+
     /// Chooses the bits of the filter for the rows of `sample`.
     #[cold]
     fn replace_filter(&mut self, context: &mut TableContext, sample: RowBatch) {
@@ -135,6 +152,10 @@ impl FlagFork {
                     flags.map(|flag| (index, forest.get_flag_cell(self.node, flag, inputs))),
                 );
             }
+            let others = self.flags.list_remainder(context, row);
+            let cells = others
+                .filter_map(|(element, count)| forest.find_element_cell(self.node, element, count));
+            branches.extend(cells.map(|cell| (index, cell)));
         }
         let filter_bits = select_allowed_bits(context, branches, sample, None);
         let is_empty = filter_bits.iter().all(|&it| it == 0);
@@ -143,6 +164,7 @@ impl FlagFork {
         if filter_bits != self.filter_bits {
             (self.filter, self.filter_bits) = (MaskedTable::new(&filter_bits), filter_bits);
             self.candidates.truncate(self.flags.words.len());
+            self.others.clear();
         }
     }
 }
@@ -168,11 +190,11 @@ impl Groups {
             (self.stack.split_off(start).into_iter()).for_each(|item| add_item(self, item));
             return Ok(());
         }
+        let (start, word_count) = (fork.find_candidates(words), fork.flags.words.len());
         fork.other_items.clear();
         if has_remainder && !PlantedFault::SkippedRemainder.is_planted() {
-            self.list_other_items(fork, context, words)?;
+            self.list_other_items(fork, context, start, (batch, row))?;
         }
-        let (start, word_count) = (fork.find_candidates(words), fork.flags.words.len());
         let (mut used_words, mut untested_bits) = (0_u64, 0);
         for (word, candidates) in fork
             .flags
@@ -188,7 +210,7 @@ impl Groups {
             self.load_row(context, batch, row);
             self.test_flags(fork, context, start, words)?;
         }
-        let mut item_count = 0;
+        let mut item_count = fork.other_items.len() as u64;
         while used_words != 0 {
             let index = used_words.trailing_zeros() as usize;
             used_words &= used_words - 1;
@@ -197,7 +219,7 @@ impl Groups {
             while bits != 0 {
                 let flag = (bits.trailing_zeros() as usize).wrapping_add_signed(word.offset);
                 bits &= bits - 1;
-                while let Some((_, item)) = fork.other_items.pop_if(|it| it.0 <= flag) {
+                while let Some((_, item)) = fork.other_items.pop_if(|it| it.0 as usize <= flag) {
                     add_item(self, item);
                 }
                 add_item(self, fork.items[flag]);
@@ -242,29 +264,16 @@ impl Groups {
             SmallVec::<[_; 16]>::from_iter(fork.flags.words.iter().enumerate().flat_map(list_bits));
         for (index, bit) in bits {
             let flag = bit.wrapping_add_signed(fork.flags.words[index].offset);
-            let (runner, steps) = (&mut *context.runner, &mut context.effects.steps);
-            let reader = &mut runner.evaluator.reader;
-            let (forest, inputs) = (&mut reader.recorder.forest, &reader.inputs);
+            let (forest, inputs) = (
+                context.runner.get_forest(),
+                &context.runner.evaluator.reader.inputs,
+            );
             let cell = forest.get_flag_cell(fork.node, flag, inputs);
-            let (mut result, mut is_empty) = (Ok(()), false);
-            match forest.get_content(cell) {
-                CellContent::Empty => {
-                    fork.flags.words[index].mask &= !(1 << bit);
-                    is_empty = true;
-                }
-                CellContent::Stop(stop) => result = Err(stop),
-                CellContent::Subtree if start > 0 => {
-                    let mut tracer =
-                        ReadTracer::new(context.layout, &mut runner.comparability, &mut self.reads);
-                    let is_faulty = PlantedFault::UnfilteredRead.is_planted();
-                    tracer.allowed_bits = (!is_faulty).then_some(&fork.filter_bits);
-                    steps.clear();
-                    result = forest.trace_cell::<_, true>(cell, inputs, steps, &mut tracer);
-                    is_empty = result.is_ok() && steps.is_empty();
-                    self.reads.clear();
-                }
-                _ => {}
+            if let CellContent::Empty = forest.get_content(cell) {
+                fork.flags.words[index].mask &= !(1 << bit);
             }
+            let result = self.test_branch(fork, context, start, cell);
+            let is_empty = result == Ok(true);
             if !is_empty && fork.items[flag] == UNRESOLVED {
                 let item = self.resolve_branch(fork.site, cell, context)?;
                 fork.items[flag] = item.expect("the cell is not empty");
@@ -276,66 +285,84 @@ impl Groups {
         Ok(())
     }
 
-    /// Fills `other_items` of `fork` for `row`.
+    /// Returns whether the branch of `fork` in `cell` leads to nothing in the loaded row, and in all others whose candidates
+    /// begin at `start`.
+    fn test_branch(
+        &mut self,
+        fork: &FlagFork,
+        context: &mut TableContext,
+        start: usize,
+        cell: usize,
+    ) -> Result<bool, Stop> {
+        let (runner, steps) = (&mut *context.runner, &mut context.effects.steps);
+        let reader = &mut runner.evaluator.reader;
+        let (forest, inputs) = (&mut reader.recorder.forest, &reader.inputs);
+        match forest.get_content(cell) {
+            CellContent::Empty => Ok(true),
+            CellContent::Stop(stop) => Err(stop),
+            CellContent::Subtree if start > 0 => {
+                self.reads.clear();
+                let mut tracer =
+                    ReadTracer::new(context.layout, &mut runner.comparability, &mut self.reads);
+                let is_faulty = PlantedFault::UnfilteredRead.is_planted();
+                tracer.allowed_bits = (!is_faulty).then_some(&fork.filter_bits);
+                steps.clear();
+                forest.trace_cell::<_, true>(cell, inputs, steps, &mut tracer)?;
+                Ok(steps.is_empty())
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Fills `other_items` of `fork` for one row of `batch`, whose candidates begin at `start`.
     #[inline(never)]
     fn list_other_items(
         &mut self,
         fork: &mut FlagFork,
         context: &mut TableContext,
-        row: &[u64],
+        start: usize,
+        (batch, row): (RowBatch, u32),
     ) -> Result<(), Halt> {
-        let (codec, slots) = (
-            &context.runner.evaluator.reader.inputs.codec,
-            &context.layout.slots,
+        let create_key = |(element, count): OtherElement| {
+            let count = count.filter(|_| !PlantedFault::IgnoredCount.is_planted());
+            (start as u32, element, count.map_or(Value::NONE, |it| it.1))
+        };
+        let mut others = fork.flags.list_remainder(context, batch.get_row(row)).rev();
+        if others.all(|it| {
+            fork.others
+                .get(&create_key(it))
+                .map(|&entry| fork.other_items.extend(entry))
+                .is_some()
+        }) {
+            return Ok(());
+        }
+        drop(others);
+        if fork.others.len() > MAX_OTHER_COUNT {
+            fork.others.clear();
+        }
+        fork.other_items.clear();
+        self.load_row(context, batch, row);
+        let others = SmallVec::<[_; 8]>::from_iter(
+            fork.flags.list_remainder(context, batch.get_row(row)).rev(),
         );
-        let shape = &codec.layout.shapes[fork.flags.shape];
-        let side = usize::from(shape.slots.end > slots.len());
-        let slot = &slots[shape.slots.end - 1 - side * slots.len()];
-        let code = slot.get_code(&row[side * context.layout.word_count..]);
-        let remainder = codec.dictionaries[slot.dictionary as usize].get_value(code);
-        let elements = SmallVec::<[Value; 16]>::from_slice(match shape.kind {
-            ShapeKind::Set { .. } => codec.store.get_items(remainder),
-            _ => get_keys(&codec.store, remainder),
-        });
-        for element in elements.into_iter().rev() {
-            let (position, item) = match fork.others.get(&element) {
-                Some(&entry) => entry,
-                None => self.add_other_element(fork, context, element)?,
+        for (element, count) in others {
+            let cell = context
+                .runner
+                .get_forest()
+                .find_element_cell(fork.node, element, count);
+            let cell = cell.ok_or(Halt::Unknown)?;
+            let result = self.test_branch(fork, context, start, cell);
+            let item = match result {
+                Ok(true) => None,
+                _ => self.resolve_branch(fork.site, cell, context)?,
             };
-            fork.other_items.extend(item.map(|item| (position, item)));
+            let entry = item.map(|item| (fork.count_flags_before(context, element), item));
+            if result != Err(Stop::Unknown) {
+                fork.others.insert(create_key((element, count)), entry);
+            }
+            fork.other_items.extend(entry);
         }
         Ok(())
-    }
-
-    #[cold]
-    fn add_other_element(
-        &mut self,
-        fork: &mut FlagFork,
-        context: &mut TableContext,
-        element: Value,
-    ) -> Result<(usize, Option<Item>), Halt> {
-        let (forest, inputs) = (
-            context.runner.get_forest(),
-            &context.runner.evaluator.reader.inputs,
-        );
-        let cell = forest
-            .find_element_cell(fork.node, element)
-            .ok_or(Halt::Unknown)?;
-        let (mut position, mut end) = (
-            0,
-            fork.flags.flag_count * usize::from(!PlantedFault::UnmergedOther.is_planted()),
-        );
-        while position < end {
-            let middle = position.midpoint(end);
-            let flagged = inputs.get_flagged_element(fork.flags.shape, middle);
-            match inputs.codec.store.compare_values(flagged, element).is_lt() {
-                true => position = middle + 1,
-                false => end = middle,
-            }
-        }
-        let entry = (position, self.resolve_branch(fork.site, cell, context)?);
-        fork.others.insert(element, entry);
-        Ok(entry)
     }
 
     /// Pushes the items of all elements of the fork `node` in one row of `batch`, in ascending order. It needs no flags.

@@ -14,7 +14,8 @@ use crate::{Reference, load_specification};
 const SEED_COUNT: u64 = 24;
 const WALK_COUNT: usize = 24;
 const BATCH_COUNT: usize = 60;
-const FAULTS: [PlantedFault; 8] = [
+const FAULTS: [PlantedFault; 9] = [
+    PlantedFault::IgnoredCount,
     PlantedFault::UncountedFlags,
     PlantedFault::UnwatchedSize,
     PlantedFault::UndeferredNode,

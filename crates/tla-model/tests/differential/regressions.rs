@@ -475,3 +475,21 @@ fn records_of_an_unsampled_kind_fit_a_small_overflow_area() {
             .contains("j |-> 7")
     );
 }
+
+#[test]
+fn an_ignored_deadlock_does_not_end_the_sampling() {
+    let definitions = r"VARIABLES x, y
+        Init == x = 0 /\ y = 0
+        Next == x >= 0 /\ x' \in {-1, (x + 1) % 200} /\ y' \in {y, (y + 1) % 10}";
+    let specification = load_definitions(definitions, "INIT Init NEXT Next");
+    let has_overflow_area = [false, true].map(|ignores_deadlocks| {
+        let options = LoweringOptions {
+            ignores_deadlocks,
+            skips_overflow_search: true,
+            ..LoweringOptions::default()
+        };
+        let lowered = lower_specification(&specification, &options, &|_| Instance::default());
+        lowered.unwrap().get_model().get_description().word_count > 1
+    });
+    assert_eq!(has_overflow_area, [true, false]);
+}

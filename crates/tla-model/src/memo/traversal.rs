@@ -319,13 +319,13 @@ impl Forest {
 
     /// Follows the queries from `cell` on that read a part of `slot`. Returns the first other cell.
     #[inline]
-    fn follow_slot(&self, mut cell: usize, slot: usize, inputs: &Inputs) -> Option<usize> {
+    fn follow_slot(&mut self, mut cell: usize, slot: usize, inputs: &Inputs) -> Option<usize> {
         while let node @ FIRST_NODE.. = self.nodes[cell]
             && self.nodes[node as usize] == create_header(PROJECTION, slot)
             && let Answer::Edge(descriptor, answer) =
                 answer_query(&self.nodes, node as usize, inputs)
         {
-            cell = find_edge(&self.nodes, descriptor, answer)?;
+            cell = shorten_edge(&mut self.nodes, descriptor, answer)?;
         }
         Some(cell)
     }

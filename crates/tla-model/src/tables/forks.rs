@@ -374,6 +374,7 @@ impl Groups {
         context: &mut TableContext,
         (batch, row): (RowBatch, u32),
     ) -> Result<(), Halt> {
+        self.prefetch_values(context, batch);
         self.load_row(context, batch, row);
         let (reader, cells) = (
             &mut context.runner.evaluator.reader,

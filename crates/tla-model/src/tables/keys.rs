@@ -8,7 +8,7 @@ use super::group::{Judgment, Mode};
 use super::items::GroupId;
 use super::learning::Groups;
 use super::narrowing::{count_bits, list_first_reads, select_allowed_bits};
-use super::reads::add_reads;
+use super::reads::{add_reads, is_one_slot};
 use super::{RowBatch, TableContext};
 
 /// The sample for a wider key has one row per this many inner lookups. Those of one batch have the distance.
@@ -32,8 +32,10 @@ impl Groups {
             Judgment::Nothing => return false,
             Judgment::NarrowerKey => self.narrow_key(id, context, row),
             Judgment::Removal => {
-                create_composite_mode(self[id].site, self[id].roots[0].cell, context)
-                    .unwrap_or(Mode::Direct)
+                match create_composite_mode(self[id].site, self[id].roots[0].cell, context) {
+                    Some(mode @ Mode::Composite(Composite::Fork(_))) => mode,
+                    _ => Mode::Direct,
+                }
             }
         };
         self[id].reset_table(mode);
@@ -64,13 +66,15 @@ impl Groups {
         if let [root] = group.roots[..]
             && count_bits(&allowed_bits) == 0
         {
+            let reads = list_first_reads(context, root, row);
             mode = match create_composite_mode(group.site, root.cell, context) {
-                // One slot decides the elements of this fork, and it may have few values.
-                None | Some(Mode::Composite(Composite::Fork(_))) => {
-                    add_reads(&list_first_reads(context, root, row), &mut allowed_bits);
+                Some(mode @ Mode::Composite(Composite::FlagFork(_))) => mode,
+                // The parts of a node that reads one slot would all have that key.
+                Some(mode) if !is_one_slot(context.layout, &reads) => mode,
+                _ => {
+                    add_reads(&reads, &mut allowed_bits);
                     Mode::NarrowestTable
                 }
-                Some(mode) => mode,
             };
         }
         group.allowed_bits = Some(allowed_bits);

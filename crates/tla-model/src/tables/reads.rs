@@ -1,5 +1,8 @@
 //! Collects the bits of a row, or of a pair of rows, that a traversal reads.
 
+use fleetcheck_model::iterate_bits;
+use itertools::Itertools;
+
 use crate::layout::{Bits, Comparability, RowLayout, ValueCodec};
 use crate::memo::Tracer;
 use crate::planted::PlantedFault;
@@ -19,6 +22,14 @@ pub fn find_row_word(layout: &RowLayout, bits: Bits) -> usize {
 #[inline]
 pub fn are_allowed(reads: &[Read], allowed_bits: &[u64]) -> bool {
     (reads.iter()).all(|&(word, bits)| bits & !allowed_bits[word] == 0)
+}
+
+/// Whether all of `reads` are in one slot, of a state or of its successor.
+pub fn is_one_slot(layout: &RowLayout, reads: &[Read]) -> bool {
+    let bits =
+        (reads.iter()).flat_map(|&(word, bits)| iterate_bits(bits).map(move |bit| 64 * word + bit));
+    bits.map(|bit| layout.bit_slots[bit % layout.bit_slots.len()].0)
+        .all_equal()
 }
 
 pub fn add_reads(reads: &[Read], mask: &mut [u64]) {

@@ -22,9 +22,9 @@ A hit costs about 10 cycles, a lookup in an inner table 35, and a miss 1,000 to 
 | Their choice | On the rows of the last 48 misses, the reads that the most rows wait for are admitted first, while at most 60% of the rows have distinct keys. |
 | Widening | The inner lookups of an outer table pay for larger samples, up to 4,096 rows, which admit more. |
 | Freezing | From 32 entries on, a rare path is deferred, because a further bit would remove all entries. |
-| Composite nodes | A condition, a collection or a fork whose own reads are too many has no table. Its nested tree and its continuations have theirs. |
-| Filters | A fork over flags maps a few bits, chosen in the same way, to the flags whose branches do not end on those bits. It learns them one by one. |
-| Sizes | The size of a bag is computed for a whole batch by population counts, and is the tag of the key. |
+| Composite nodes | A condition, a collection or a fork whose own reads are too many has no table, unless they are one slot. Its nested tree and its continuations have theirs. |
+| Filters | A fork over flags maps a few bits, chosen in the same way, to the flags whose branches do not end on those bits. It learns them one by one. An element without a flag is looked up with its count, which its branch reads first. |
+| Sizes | The size of a bag, or of a set with more than 8 flags, is one query. It is computed for a whole batch by population counts, and is the tag of the key. |
 
 ## Soundness
 
@@ -33,10 +33,11 @@ A hit costs about 10 cycles, a lookup in an inner table 35, and a miss 1,000 to 
 - A nested tree is followed depth first, and ends at its first refutation or error, as its traversal does. Its later branches may be unknown, and are deferred too. If one is reached, the row goes to the evaluator, as after any other fault.
 - A filter drops a flag only after its branch has ended without a step, a fault or a deferred node, having read only the bits of the filter's key. Elements without a flag are merged in by their position among the flags, so successors keep their order.
 - A tag is the answer to the size query, so that query needs no bits. A row with a remainder is measured by the same function as in the trees. A successor skips a conjunct only if it has changed no bit of that bag either.
+- The count of a key in the remainder is read before its branch. The key is present, so that read cannot fail, and the branch still makes its own comparisons. `Cardinality` of a set has no error either.
 - A group that defers its own root hands it to a second group, which defers nothing. So every chain of groups descends in the tree.
 
 `tests/differential/narrow_keys.rs` generates 24 specifications, and compares each state of 24 walks with the interpreter, under a `VIEW` also in order. The walks go deeper than the samples of the layout.
-All reach deferred nodes, filters, remainders and tags, and 5 a refutation within a composite condition. The tests catch seven planted faults.
+All reach deferred nodes, filters, remainders and tags, and 7 a refutation within a composite condition. The tests catch nine planted faults.
 A first version reused the generators of bags and channels with a breadth-first search. None of its 48 specifications had a remainder in such a fork, and it missed four of six faults.
 
 Reading the code found one more fault before any test did. If a bag had no flags, its size could not be a tag, and the row that showed this left its reads out of the mask by which successors skip a conjunct.
@@ -60,9 +61,14 @@ Processor seconds of the expansions and the invariants alone, in a small driver 
 The other parts were measured in separate runs, by the counters of the tables. Filters took Viewstamped Replication from 68 to 9.5 million inner lookups. Tags removed Raft's 1.1 million misses of the constraint.
 Widening took Neon from 20 to 8 million inner lookups. The tables of the last four rows had already hit, and most of their time is in the symmetry.
 
+Two later changes were measured in the same way. With a poor sample and a fourfold overflow area, most messages of BookKeeper to depth 16 have no flag. Filters for those took it from 15.0 to 10.9 s, and changed nothing elsewhere.
+The query for the size of a set was not timed, because none of these specifications spends time on one. Before, each distinct set took an evaluation.
+
 ## What failed
 
 - **Narrow keys alone gained little.** I had guessed 30 cycles for each inner lookup. Those in a nested tree took 100 to 200, and Viewstamped Replication made 117 per state. Filters left 16.
 - **A size as a composite node** cost 100 cycles or more per row, where the table on the 150 bits of `Commit.tla` had cost 50. Tags replaced it.
 - **Narrowing without widening** left Neon with 20 million inner lookups, where it had had none. Every table misses while it is new.
 - Doubling the allowance, or admitting 80% distinct keys with larger merged tables, was up to 13% slower on KIP-853, and changed little elsewhere.
+- **CCF gains nothing.** Its 4.6 conditions per state each read one slot, the ledger, which has 622,000 values. As composite nodes they were 9% slower than before, and followed as a whole 2%.
+  Its expansions spend a fifth of their time on cache misses in the edges of trees, a sixth on evaluations, and a sixth on new values. A table has nothing to hit there. That needs the items of a sequence as slots, which is not built.

@@ -26,8 +26,24 @@ Dictionaries, packing, copies and new pages took over half of both Kafka runs. B
 
 The times are processor seconds on one thread of a loaded machine.
 
+## Why areas fill
+
+Three of nine public specifications, searched one or two levels deeper than in the benchmark, started again. The causes differed:
+
+| Specification | Cause | Change | Effect |
+|---|---|---|---|
+| Raft, depth 11 | A kind of message that no sample had took 28 bytes, half of them for its field names. | **The domain of each record constructor has a short code in the universal format.** | 15 bytes. The search no longer starts again after 76% of its expansions. |
+| BookKeeper, depth 16 | Sampling ended early at a deadlock, which `--deadlock off` had told the search to ignore. | **The lowering gets that option.** | Expansions and invariants to depth 14 take 0.88 instead of 1.14 s, and sampling 0.3 instead of 0.1. |
+| etcd, depth 11 | No sample has a leader, so each log has one length, and is split by it. | None | |
+
+Neither change can affect a result. The codes are a list like that of any other format, and a layout may come from any sample. Hints keep the format without that list.
+
+For etcd, giving the state of the overflow a depth of 5 to 9 did not narrow the second layout. At most 256 flags per bag saved a quarter of the expansions to depth 11, and nothing to depth 12, so the limit stays.
+
 ## Widening in place
 
 A full area still restarts the search. A state of the wider layout is the old one with zeros after each area. That keeps the order of states, their origins and the digest, and would keep the hashes if
 their multipliers did not depend on the number of words. So a widening could be a recovery: the new epoch reads the old chains, inserts the zeros, and repeats only the level of the overflow. That needs
 a word count in each run of a chain, a ledger that can forget the violation of its last level, and a restart that keeps its ledger and its directory. A change of shape would still restart.
+
+The gain would be smaller than it seems, because a restart also draws a better sample. BookKeeper to depth 16 on its first, poor sample took 10.6 s of expansions with an area that was large enough, and 2.2 s with the restart (single runs).

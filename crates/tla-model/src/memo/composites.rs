@@ -43,8 +43,7 @@ impl Forest {
         let header = self.nodes[node];
         match (get_kind(header), get_operand(header)) {
             (CONDITION, COLLECTION_OPERAND) => Some(CompositeNode::Collection(node)),
-            (CONDITION, BAG_OPERAND) => None,
-            (CONDITION, _) => Some(CompositeNode::Condition(node)),
+            (CONDITION, 0) => Some(CompositeNode::Condition(node)),
             (EACH, shape) => Some(CompositeNode::Each(node, shape)),
             _ => None,
         }

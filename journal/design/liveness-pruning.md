@@ -88,6 +88,16 @@ One component with most of the states overflows the pruning, so the stored graph
 Now an operation resolves all labels once, works on words of 64 nodes, and finds predicates in bits that the block keeps. Edges have the least width of their block. An obligation that has removed states gets its next turn sooner, since it has often removed one link of a chain.
 Together that gave 17 s and 72 bytes in a development build; I did not measure the parts. That is still 20 times the search, whose states cost only 0.14 µs here.
 
+## Threads and memory of a large check
+
+These changes followed the [results](#results) below. They were measured together.
+
+- Loading set 12 bytes a state aside for edges, so the packed states of a large graph went to disk although most checks need only the table. It now sets the table aside, and moves packed states to disk when the table or the edges need their memory.
+- Each block that was loaded under pressure locked all 64 shards to discard their visited sets, and was written under one lock. Each unpacking took a context from one list. Now the sets are discarded once, at the start, and each thread has a file and a context.
+- A sole member inserted its states in rounds of a million, which are four tasks for each of 32 threads. Its rounds are now 64 times as long.
+- The number of threads assumed 12 bytes a state even if those could never fit, so the outbox in 400 MiB ran on one thread.
+- The prefetch of a slot was the hottest instruction, with 9% of a whole run. Prefetches now have a loop of their own, in which their misses of the TLB can overlap.
+
 ## What failed
 
 - **A starved stack.** The roots of a new block were pushed on top of the last pending states of the previous one. On a chain those few states kept the whole task undecided, until it overflowed. A test that counts work found it. Now they stay on top.

@@ -87,6 +87,10 @@ impl MemoryBudget {
         }
     }
 
+    pub fn get_memory_limit(&self) -> u64 {
+        self.memory_limit
+    }
+
     pub fn get_thread_count(&self) -> u64 {
         self.thread_count.load(Relaxed)
     }

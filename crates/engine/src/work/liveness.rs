@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fleetcheck_liveness::{Error, FactTable, Host, Member, NodeSpace, Operation, Report};
 use parking_lot::{Mutex, RwLock};
@@ -24,6 +24,8 @@ use crate::store::record_file::RecordFile;
 
 /// The part of a flat graph that cannot spill. The threads of the check share the rest of the memory.
 const GRAPH_BYTES_PER_ENTRY: u64 = 12;
+/// The same if the memory is too small for that, so that only the pruning can decide a property.
+const PRUNING_BYTES_PER_ENTRY: u64 = 7;
 /// One task loads at least this many entries, so that few blocks of the graph are partly empty.
 const LOAD_TASK_LENGTH: usize = 1 << 14;
 /// A task of wide states ends after this many words instead, because it unpacks all its entries.
@@ -53,13 +55,26 @@ impl<S: StateSpace> LivenessGraph<S> {
 }
 
 struct GraphStorage<S: StateSpace> {
-    /// Those that no call of [`Host::unpack_states`] uses.
-    idle_contexts: Mutex<Vec<Box<S::Context>>>,
+    /// One for each thread, so that none waits for another.
+    slots: Vec<ThreadSlot<S>>,
     memory: Mutex<MemoryAccount>,
+    has_visited_sets: AtomicBool,
+}
+
+struct ThreadSlot<S: StateSpace> {
+    /// For [`Host::unpack_states`].
+    context: Mutex<Option<Box<S::Context>>>,
+    /// The address of a record is its offset times the number of slots, plus the index of its slot.
     file: RwLock<Option<RecordFile>>,
 }
 
-impl<S: StateSpace> Drop for GraphStorage<S> {
+impl<S: StateSpace> GraphStorage<S> {
+    fn get_slot_index(&self) -> usize {
+        rayon::current_thread_index().map_or(0, |index| index + 1) % self.slots.len()
+    }
+}
+
+impl<S: StateSpace> Drop for ThreadSlot<S> {
     fn drop(&mut self) {
         self.file.get_mut().iter_mut().for_each(RecordFile::remove);
     }
@@ -105,14 +120,26 @@ fn load_graph<S: StateSpace>(
 ) -> RoundResult<LivenessGraph<S>> {
     let destinations = round.destinations;
     let (shards, space) = (destinations.shards, destinations.space);
+    let create_slot = |index| ThreadSlot {
+        context: Mutex::default(),
+        file: (shards
+            .storage
+            .create_temporary_file(&format!("{index}.liveness")))
+        .into(),
+    };
     let storage = GraphStorage {
-        idle_contexts: Mutex::default(),
+        slots: (0..round.threads.pool.get_thread_count())
+            .map(create_slot)
+            .collect(),
         memory: Mutex::new(MemoryAccount::new(&shards.storage.budget)),
-        file: shards.storage.create_temporary_file("liveness").into(),
+        has_visited_sets: true.into(),
     };
     let host = EngineHost::new(destinations, &storage, &[]);
     let entry_count = shards.measure_shards().0.into_iter().sum::<u64>() as usize;
-    let graph_bytes = GRAPH_BYTES_PER_ENTRY * entry_count as u64;
+    let graph_bytes = match GRAPH_BYTES_PER_ENTRY * entry_count as u64 {
+        bytes if bytes <= shards.storage.budget.get_memory_limit() || !S::Nodes::IS_FLAT => bytes,
+        _ => PRUNING_BYTES_PER_ENTRY * entry_count as u64,
+    };
     let thread_count = (round.threads.pool.get_thread_count())
         .min(shards.storage.budget.count_fitting_threads(graph_bytes) as usize);
     let nodes = space.create_nodes(
@@ -125,6 +152,10 @@ fn load_graph<S: StateSpace>(
     // Threads that have merged levels keep much free memory, which the graph needs.
     if (shards.owned.iter()).any(|shard| !shard.states.lock().is_warm()) {
         round.threads.pool.discard_states();
+    }
+    // A flat graph reuses their memory.
+    if S::Nodes::IS_FLAT {
+        host.discard_visited_sets();
     }
     let member = Member::new(nodes, thread_count, entry_count, facts, &host);
     round.visit_shards(|state, shard| {
@@ -228,15 +259,23 @@ impl<'a, S: StateSpace> EngineHost<'a, S> {
         Ok(None)
     }
 
-    /// Adds to the bytes of the graph, and returns them. The visited sets make way for it: a recovery
-    /// rebuilds them from the histories.
-    fn charge_memory(&self, byte_count: usize) -> usize {
-        let memory = &mut *self.storage.memory.lock();
-        memory.set_bytes(memory.get_bytes() + byte_count);
-        if self.destinations.budget.get_pressure() > Pressure::None {
+    /// A recovery rebuilds them from the histories.
+    fn discard_visited_sets(&self) {
+        if self.storage.has_visited_sets.swap(false, Relaxed) {
             for shard in &self.destinations.shards.owned {
                 shard.states.lock().discard_table();
             }
+        }
+    }
+
+    /// Adds to the bytes of the graph, and returns them. The visited sets make way for it.
+    fn charge_memory(&self, byte_count: usize) -> usize {
+        let memory = &mut *self.storage.memory.lock();
+        memory.set_bytes(memory.get_bytes() + byte_count);
+        if self.storage.has_visited_sets.load(Relaxed)
+            && self.destinations.budget.get_pressure() > Pressure::None
+        {
+            self.discard_visited_sets();
         }
         memory.get_bytes()
     }
@@ -269,15 +308,12 @@ impl<S: StateSpace> Host<<S::Nodes as NodeSpace>::Set> for EngineHost<'_, S> {
     }
 
     fn unpack_states(&self, packed: &[u64], range: Range<usize>) -> Vec<u64> {
-        let (space, context) = (
-            self.destinations.space,
-            self.storage.idle_contexts.lock().pop(),
-        );
-        let mut context = context.unwrap_or_else(|| space.create_context().into());
+        let (space, slot) = (self.destinations.space, self.storage.get_slot_index());
+        let mut context = self.storage.slots[slot].context.lock();
+        let context = context.get_or_insert_with(|| space.create_context().into());
         let (mut entries, mut states) = (Vec::new(), Vec::new());
-        space.unpack_entries(&mut context, packed, range, &mut entries);
-        space.unpack_cores(&mut context, &entries, &mut states);
-        self.storage.idle_contexts.lock().push(context);
+        space.unpack_entries(context, packed, range, &mut entries);
+        space.unpack_cores(context, &entries, &mut states);
         states
     }
 
@@ -348,20 +384,27 @@ impl<S: StateSpace> Host<<S::Nodes as NodeSpace>::Set> for EngineHost<'_, S> {
         self.destinations.budget.lease.release_thread_memory();
     }
 
+    fn can_spill(&self) -> bool {
+        self.destinations.shards.storage.directory.is_some()
+    }
+
     fn write_record(&self, bytes: &[u8]) -> Result<u64, Error> {
-        let file = &mut *self.storage.file.write();
+        let (slots, index) = (&self.storage.slots, self.storage.get_slot_index());
+        let file = &mut *slots[index].file.write();
         let file = file
             .as_mut()
             .expect("only a run with a directory has memory pressure");
-        (file.append_record(bytes, Importance::Required))
-            .map_err(|error| Error::Exhausted(describe_spill_error(error).to_string()))
+        let offset = (file.append_record(bytes, Importance::Required))
+            .map_err(|error| Error::Exhausted(describe_spill_error(error).to_string()))?;
+        Ok(offset * slots.len() as u64 + index as u64)
     }
 
-    fn read_record(&self, mut address: u64) -> Result<Vec<u8>, Error> {
-        let file = self.storage.file.read();
+    fn read_record(&self, address: u64) -> Result<Vec<u8>, Error> {
+        let (slots, slot_count) = (&self.storage.slots, self.storage.slots.len() as u64);
+        let file = slots[(address % slot_count) as usize].file.read();
         let record = file
             .as_ref()
-            .and_then(|file| file.read_record(&mut address).ok());
+            .and_then(|file| file.read_record(&mut (address / slot_count)).ok());
         record.ok_or(Error::DataLoss)
     }
 

@@ -335,3 +335,19 @@ Live == [](count = 2 /\ key = 39999 => [](count = 2))";
     assert_eq!(result["violation"]["length"], 3);
     assert!(result["simulation"].is_null(), "only walks have found it");
 }
+
+/// The memory limit is too low for random walks.
+#[test]
+#[should_panic(expected = "the cycle is missed")]
+fn known_issue_a_fair_cycle_is_reported_from_a_prefix_of_the_search() {
+    let sandbox = Sandbox::new(
+        "var count: 0 .. 1000; is_on: boolean; startstate count := 0; is_on := false; end;
+         fair rule is_on := !is_on; end;
+         rule count < 1000 ==> count := count + 1; end;
+         liveness count = 0 leadsto count = 1;",
+    );
+    let mut command = sandbox.create_command("check model.m --max-depth 10 --memory-limit 256MiB");
+    let exit_code = command.output().unwrap().status.code();
+    assert!(matches!(exit_code, Some(0 | 1 | 3)), "{exit_code:?}");
+    assert_eq!(exit_code, Some(1), "the cycle is missed");
+}

@@ -16,6 +16,8 @@ const FACT_BIT_COUNT: usize = 15;
 pub const GOAL_GROUP_COUNT: usize = 8;
 /// A member receives the fingerprints of about this many states in a round.
 const INDEXED_STATES_PER_ROUND: u128 = 1 << 20;
+/// A sole member receives none, and a round ends in a barrier.
+const SOLE_INDEXED_STATES_PER_ROUND: u128 = 1 << 26;
 
 /// A query whose matches end in a loop.
 pub struct LoopQuery {
@@ -155,7 +157,10 @@ impl PassCheck {
             || Pass::new(problem, self.first_property).create_scope(report.findings, problem);
         let insert_piece = |piece, members: &[u32]| PruningOperation::InsertStates {
             piece,
-            piece_count: self.state_count.div_ceil(INDEXED_STATES_PER_ROUND) as usize,
+            piece_count: self.state_count.div_ceil(match members {
+                [_] => SOLE_INDEXED_STATES_PER_ROUND,
+                _ => INDEXED_STATES_PER_ROUND,
+            }) as usize,
             members: members.to_vec(),
         };
         let next = match *operation {

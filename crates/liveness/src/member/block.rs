@@ -16,6 +16,8 @@ use crate::{NodeSpace, Result};
 pub const MAX_BLOCK_SHIFT: u32 = 9;
 /// Bound on the nodes of a member, replicas included. The greatest ids have other meanings.
 pub const MAX_NODE_COUNT: usize = (1 << u32::BITS) - (2 << MAX_BLOCK_SHIFT);
+/// The bits of the fraction in [`Block::position`].
+pub const FRACTION_BITS: u32 = 24;
 /// Unpacking a whole block costs about as much as unpacking this many states one by one.
 const MAX_SINGLE_UNPACK_COUNT: u32 = 16;
 
@@ -35,6 +37,11 @@ pub struct Block {
 }
 
 impl Block {
+    /// Returns the level of its first node.
+    pub fn get_level(&self) -> u32 {
+        (self.position >> FRACTION_BITS) as u32
+    }
+
     pub fn is_resident(&self) -> bool {
         self.cores.get_resident().is_some()
             && self.edges.get().and_then(Record::get_resident).is_some()

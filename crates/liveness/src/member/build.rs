@@ -2,13 +2,15 @@
 
 use parking_lot::Mutex;
 
-use super::block::{Block, BlockView, MAX_BLOCK_SHIFT};
+use super::block::{Block, BlockView, FRACTION_BITS, MAX_BLOCK_SHIFT};
+use super::facts::FactTable;
 use super::graph::Graph;
 use super::host::{Host, Record};
 use super::index::CoreIndex;
 use super::link::{Linker, check_node_count};
+use super::pruning::{self, Pruning};
 use super::threads::Threads;
-use super::{Environment, Round, pruning};
+use super::{Environment, Round};
 use crate::operation::{LinkScope, Register};
 use crate::space::{BitColumn, Column};
 use crate::{NodeSpace, Result};
@@ -19,8 +21,6 @@ const MAX_FLAT_BLOCK_WORDS: usize = 1 << 15;
 const LAYERED_BLOCKS_PER_THREAD: usize = 64;
 /// The index, the goals, and the sets of a pending block.
 const BYTES_PER_NODE: usize = 12;
-/// The bits of the fraction in [`Block::position`].
-const FRACTION_BITS: u32 = 24;
 
 /// A block whose position among the others is not known yet.
 pub struct PendingBlock<Set> {
@@ -31,9 +31,12 @@ pub struct PendingBlock<Set> {
     sets: Vec<Set>,
 }
 
-/// Returns the bytes that the edges of `entry_count` nodes need in memory.
-pub fn count_node_bytes(entry_count: usize) -> usize {
-    entry_count * BYTES_PER_NODE
+/// Returns the bytes that the first operations on `entry_count` nodes need in memory. A flat graph may never get edges.
+pub fn count_initial_bytes<S: NodeSpace>(entry_count: usize) -> usize {
+    match S::IS_FLAT {
+        true => FactTable::count_slots(entry_count) * size_of::<u32>(),
+        false => entry_count * BYTES_PER_NODE,
+    }
 }
 
 pub fn create_graph<S: NodeSpace>(space: &S, entry_count: usize, thread_count: usize) -> Graph<S> {
@@ -112,21 +115,28 @@ pub fn remove_edges<S: NodeSpace>(graph: &mut Graph<S>) -> usize {
     core_bytes.sum::<usize>() + graph.facts.as_ref().map_or(0, |table| table.count_bytes())
 }
 
-/// `sets` is the result of [`order_blocks`].
+/// `sets` is the result of [`order_blocks`]. `pruning` is the pass that has ended with `scope`, if there was one.
 pub fn build_graph<S: NodeSpace>(
     threads: &mut Threads<S>,
     environment: Environment<S>,
     graph: &mut Graph<S>,
     sets: &[Vec<S::Set>],
-    scope: &LinkScope,
+    (scope, pruning): (&LinkScope, Option<Pruning>),
 ) -> Result {
     create_nodes(threads, environment, graph, sets, scope)?;
-    pruning::record_facts(threads, environment, graph, scope)?;
-    let entry_count = graph.blocks.iter().map(|it| it.node_count as usize).sum();
+    pruning::record_facts(threads, environment, graph, (scope, pruning))?;
+    let entry_count: usize = graph.blocks.iter().map(|it| it.node_count as usize).sum();
+    let (host, node_bytes) = (environment.host, entry_count * BYTES_PER_NODE);
     // The table only saves work after a fault.
-    if !(environment.host).try_reserve_memory(count_node_bytes(entry_count)) {
-        pruning::discard_table(environment, graph);
-        (environment.host).reserve_memory(count_node_bytes(entry_count))?;
+    if !host.try_reserve_memory(node_bytes) {
+        graph.discard_facts(host);
+        let has_room = || {
+            let is_reserved = host.try_reserve_memory(node_bytes);
+            host.release_memory(node_bytes * usize::from(is_reserved));
+            is_reserved
+        };
+        graph.spill_cores(host, has_room)?;
+        host.reserve_memory(node_bytes)?;
     }
     threads.extend_vector(&mut graph.index.slots, CoreIndex::count_slots(entry_count))?;
     fill_index(threads, environment, graph)?;

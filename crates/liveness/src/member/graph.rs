@@ -7,12 +7,12 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::block::Block;
-use super::host::Record;
+use super::facts::FactTable;
+use super::host::{Host, Record};
 use super::index::CoreIndex;
-use super::pruning::{FactTable, Pruning};
-use crate::NodeSpace;
 use crate::operation::Register;
 use crate::space::{BitColumn, Column};
+use crate::{NodeSpace, Result};
 
 /// Own nodes, each with the index of its replica among the nodes of `member`.
 pub struct Subscriptions {
@@ -32,8 +32,7 @@ pub struct Graph<S: NodeSpace> {
     /// In the flat space with goals: bit `i` is set if the own node is known to reach each goal
     /// whose index is `i` modulo 8.
     pub reached_goals: Vec<AtomicU8>,
-    /// The running pass of the pruning, and the table of the last one.
-    pub pruning: Option<Pruning>,
+    /// The table of the last pass of the pruning.
     pub facts: Option<FactTable>,
     /// By query, unless every state is a candidate.
     pub candidates: FxHashMap<usize, S::Column>,
@@ -63,7 +62,6 @@ impl<S: NodeSpace> Graph<S> {
             index: CoreIndex::default(),
             columns: Vec::new(),
             reached_goals: Vec::new(),
-            pruning: None,
             facts: None,
             candidates: FxHashMap::default(),
             versions: Vec::new(),
@@ -76,6 +74,22 @@ impl<S: NodeSpace> Graph<S> {
             levels: Vec::new(),
             received_nodes: Vec::new(),
         }
+    }
+
+    pub fn discard_facts(&mut self, host: &dyn Host<S::Set>) {
+        host.release_memory(self.facts.take().map_or(0, |table| table.count_bytes()));
+    }
+
+    /// Moves the packed states of a flat graph to disk, block by block, until `has_room`.
+    pub fn spill_cores(&mut self, host: &dyn Host<S::Set>, has_room: impl Fn() -> bool) -> Result {
+        let is_resident = |block: &&mut Block| S::IS_FLAT && block.cores.get_resident().is_some();
+        for block in self.blocks.iter_mut().filter(is_resident) {
+            if has_room() || !host.can_spill() {
+                break;
+            }
+            block.cores.spill_values(host)?;
+        }
+        Ok(())
     }
 
     #[inline]

@@ -36,6 +36,8 @@ pub trait Host<Set>: Sync {
     fn release_memory(&self, byte_count: usize);
     /// Releases the free memory that the calling thread caches, if the process needs it.
     fn release_thread_memory(&self) {}
+    /// Whether the host has a disk for [`Self::write_record`].
+    fn can_spill(&self) -> bool;
     /// Writes `bytes` to disk, and returns their address.
     fn write_record(&self, bytes: &[u8]) -> Result<u64>;
     fn read_record(&self, address: u64) -> Result<Vec<u8>>;
@@ -46,7 +48,7 @@ pub trait Host<Set>: Sync {
     fn collect_garbage(&self, roots: Vec<Set>);
 }
 
-/// An immutable array, which is on disk if memory was scarce when it was created.
+/// An immutable array, which is on disk if memory was scarce when it was created, or was needed later.
 pub enum Record<T> {
     Resident(Box<[T]>),
     Spilled(u64),
@@ -60,6 +62,17 @@ impl<T: Pod> Record<T> {
                 .write_record(bytemuck::cast_slice(values))
                 .map(Self::Spilled),
         }
+    }
+
+    /// Moves a resident array to disk.
+    pub fn spill_values<Set>(&mut self, host: &dyn Host<Set>) -> Result {
+        if let Self::Resident(values) = self {
+            let bytes: &[u8] = bytemuck::cast_slice(values);
+            let address = host.write_record(bytes)?;
+            host.release_memory(bytes.len());
+            *self = Self::Spilled(address);
+        }
+        Ok(())
     }
 
     #[inline]

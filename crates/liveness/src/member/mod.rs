@@ -7,6 +7,7 @@ mod build;
 mod components;
 mod edges;
 mod exchange;
+mod facts;
 mod flat_update;
 mod graph;
 mod host;
@@ -29,10 +30,11 @@ use std::ops::Deref;
 use parking_lot::Mutex;
 
 use self::build::PendingBlock;
+pub use self::facts::FactTable;
 use self::graph::Graph;
 pub use self::host::Host;
 use self::index::NO_NODE;
-pub use self::pruning::FactTable;
+use self::pruning::Pruning;
 use self::threads::Threads;
 use crate::operation::{PruningOperation, Register};
 use crate::space::Column;
@@ -129,6 +131,8 @@ pub struct Member<S: NodeSpace> {
     space: S,
     threads: Threads<S>,
     graph: Graph<S>,
+    /// The running pass, or the last one until the graph gets edges.
+    pruning: Option<Pruning>,
     pending_blocks: Mutex<Vec<PendingBlock<S::Set>>>,
     /// Once the blocks are in the graph, their sets.
     block_sets: Option<Vec<Vec<S::Set>>>,
@@ -145,9 +149,10 @@ impl<S: NodeSpace> Member<S> {
         host: &dyn Host<S::Set>,
     ) -> Self {
         // The blocks leave room for what cannot be spilled.
-        host.set_charged_bytes(
-            build::count_node_bytes(entry_count) + facts.as_ref().map_or(0, FactTable::count_bytes),
-        );
+        host.set_charged_bytes(facts.as_ref().map_or(
+            build::count_initial_bytes::<S>(entry_count),
+            FactTable::count_bytes,
+        ));
         Self {
             graph: Graph {
                 facts,
@@ -155,6 +160,7 @@ impl<S: NodeSpace> Member<S> {
             },
             space,
             threads: Threads::new(thread_count),
+            pruning: None,
             pending_blocks: Mutex::default(),
             block_sets: None,
         }
@@ -195,6 +201,7 @@ impl<S: NodeSpace> Member<S> {
             space,
             threads,
             graph,
+            pruning,
             pending_blocks,
             block_sets,
         } = self;
@@ -223,10 +230,10 @@ impl<S: NodeSpace> Member<S> {
         receive_batches(threads, environment.open_round(graph), continues)?;
         match (operations, &*block_sets) {
             ([Operation::Prune(operation)], _) => {
-                return pruning::run_operation(threads, environment, graph, operation);
+                return pruning::run_operation(threads, environment, (graph, pruning), operation);
             }
             ([Operation::Link(scope)], Some(sets)) => {
-                build::build_graph(threads, environment, graph, sets, scope)?;
+                build::build_graph(threads, environment, graph, sets, (scope, pruning.take()))?;
                 return Ok(threads.take_report(space));
             }
             _ => {}

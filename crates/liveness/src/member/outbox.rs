@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::Round;
-use super::pruning::PruningChannel;
+use crate::operation::PruningFindings;
 use crate::{NodeSpace, Result};
 
 /// The messages in a batch. A thread buffers one batch per member.
@@ -23,6 +23,17 @@ pub enum Channel {
     Successors,
     /// These batches have a format of their own.
     Pruning(PruningChannel),
+}
+
+/// The content of a batch of the pruning, which consists of words.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum PruningChannel {
+    /// The fingerprints of new states.
+    States,
+    /// Fingerprints with the facts of their decided states. The findings cover those.
+    Facts(PruningFindings),
+    /// Pairs of slots from this index on, for a new table.
+    Slots(usize, PruningFindings),
 }
 
 /// Returns the first bytes of a batch.

@@ -103,6 +103,10 @@ impl<Set> Host<Set> for TestHost<'_, Set> {
 
     fn release_memory(&self, _: usize) {}
 
+    fn can_spill(&self) -> bool {
+        self.cluster.is_spilling
+    }
+
     fn write_record(&self, bytes: &[u8]) -> Result<u64> {
         let records = &mut *self.cluster.records.lock();
         records.push(bytes.to_vec());
@@ -131,6 +135,8 @@ pub struct Epoch {
     pub free_bytes: Option<usize>,
     /// The epoch is aborted after the members have run this many rounds in total.
     pub max_round_count: Option<usize>,
+    /// The last rounds, before none of which the check could have stopped for a drain.
+    pub rounds_since_stopping_point: usize,
     pub progress: Progress,
     /// By member, as far as they have any.
     pub facts: Vec<Option<FactTable>>,
@@ -181,6 +187,8 @@ pub fn run_epoch<S: NodeSpace>(
     let mut check = Check::new(state_count as u128, S::IS_FLAT, progress, &problem);
     let mut remaining_count = epoch.max_round_count.unwrap_or(usize::MAX);
     while !check.is_finished(progress, &problem) {
+        epoch.rounds_since_stopping_point =
+            (epoch.rounds_since_stopping_point + 1) * usize::from(!check.can_stop());
         let mut report = Report::default();
         for (member, host) in members.iter_mut().take(remaining_count) {
             report.merge(member.run_round(&check.operations, host).unwrap());

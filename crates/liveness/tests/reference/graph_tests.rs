@@ -135,28 +135,62 @@ fn verdicts_on_graphs_agree_with_the_reference_and_counterexamples_with_each_oth
     ]);
 }
 
-/// Emerson and Lei's fixpoint removes one ring of this graph in each turn, and needs rounds for each.
-#[test]
-fn a_long_chain_of_cycles_that_cross_members_takes_linear_work() {
+/// Checks a chain of `ring_count` cycles that cross two members. Returns whether `epoch` suffices, and the number
+/// of expansions for each state.
+fn check_rings(ring_count: usize, block_length: usize, epoch: &mut Epoch) -> (bool, u64) {
     let (model, statistics) = (
-        Arc::new(GraphModel::create_rings(4000, 16)),
+        Arc::new(GraphModel::create_rings(ring_count, 16)),
         Statistics::default(),
     );
     let (problem, states) = (
         create_problem(&model, None),
         Vec::from_iter(0..model.steps.len() as u64),
     );
-    let mut epoch = Epoch {
-        thread_count: 1,
-        max_round_count: Some(40),
-        free_bytes: Some(8 << 20),
-        ..Epoch::default()
-    };
-    let setups = create_setups(&problem, &states, 2, 512);
-    let is_finished = run_epoch(setups, states.len(), &mut epoch, &statistics);
-    assert!(is_finished, "{statistics:?}");
+    let setups = create_setups(&problem, &states, 2, block_length);
+    let is_finished = run_epoch(setups, states.len(), epoch, &statistics);
     assert_eq!(epoch.progress.violation, None);
-    assert!(statistics.get_count("pruning: expanded state") < 3 * states.len() as u64);
+    (
+        is_finished,
+        statistics.get_count("pruning: expanded state") / states.len() as u64,
+    )
+}
+
+fn create_short_epoch(thread_count: usize, free_bytes: usize) -> Epoch {
+    Epoch {
+        thread_count,
+        max_round_count: Some(40),
+        free_bytes: Some(free_bytes),
+        ..Epoch::default()
+    }
+}
+
+/// Emerson and Lei's fixpoint removes one ring of this graph in each turn, and needs rounds for each.
+#[test]
+fn a_long_chain_of_cycles_that_cross_members_takes_linear_work() {
+    let result = check_rings(4000, 512, &mut create_short_epoch(1, 8 << 20));
+    assert!(matches!(result, (true, ..3)), "{result:?}");
+}
+
+/// Each thread would expand the rings of all threads before it, until one exceeds its memory.
+#[test]
+fn many_threads_repeat_little_work_on_a_deep_graph() {
+    let result = check_rings(20_000, 256, &mut create_short_epoch(16, 1 << 30));
+    assert!(matches!(result, (true, ..4)), "{result:?}");
+}
+
+#[test]
+#[should_panic(expected = "it needs rounds for each ring")]
+fn known_issue_a_long_chain_of_cycles_takes_few_rounds_without_a_table_of_facts() {
+    let (is_finished, _) = check_rings(100, 512, &mut create_short_epoch(1, 0));
+    assert!(is_finished, "it needs rounds for each ring");
+}
+
+#[test]
+#[should_panic(expected = "a drain waits")]
+fn known_issue_a_check_can_stop_while_it_works_on_stored_edges() {
+    let mut epoch = create_short_epoch(1, 0);
+    check_rings(100, 512, &mut epoch);
+    assert!(epoch.rounds_since_stopping_point < 10, "a drain waits");
 }
 
 #[test]

@@ -1,10 +1,10 @@
 //! Computes the facts of the vertices that reach only expanded ones, component by component.
 
 use super::SharedState;
-use super::facts::DECIDED;
 use super::fairness::FairCycleFinder;
 use super::subgraph::Subgraph;
 use crate::evaluator::PredicateEvaluator;
+use crate::member::facts::DECIDED;
 use crate::operation::PruningFindings;
 use crate::{PruningCounts, Result};
 

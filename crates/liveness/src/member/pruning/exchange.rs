@@ -3,32 +3,18 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
-use serde::{Deserialize, Serialize};
-
-use super::facts::{AMBIGUOUS, FactTable, Fingerprint};
 use super::{BLOCKS_PER_TASK, get_table, prefetch_states};
 use crate::member::block::BlockView;
-use crate::member::outbox::{Channel, encode_channel};
+use crate::member::facts::{AMBIGUOUS, FactTable, Fingerprint};
+use crate::member::outbox::{Channel, PruningChannel, encode_channel};
 use crate::member::threads::{Threads, Worker};
 use crate::member::{Environment, Round};
-use crate::operation::PruningFindings;
 use crate::{NodeSpace, Result, create_internal_error};
 
 /// The words of a batch of slots.
 const COPIED_WORD_COUNT: usize = 1 << 14;
 /// The slots of this many states are loaded at once.
 const PREFETCH_COUNT: usize = 256;
-
-/// The content of a batch, which consists of words.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum PruningChannel {
-    /// The fingerprints of new states.
-    States,
-    /// Fingerprints with the facts of their decided states. The findings cover those.
-    Facts(PruningFindings),
-    /// Pairs of slots from this index on, for a new table.
-    Slots(usize, PruningFindings),
-}
 
 pub(super) fn send_words<S: NodeSpace>(
     environment: Environment<S>,
@@ -116,9 +102,7 @@ pub fn receive_batch<S: NodeSpace>(
         let words = words.iter().map(|&word| u64::from_le_bytes(word));
         let messages = words.clone().map(Fingerprint::split_message);
         if !matches!(channel, PruningChannel::Slots(..)) {
-            messages
-                .clone()
-                .for_each(|message| table.prefetch_slot(message.0));
+            table.prefetch_slots(messages.clone().map(|message| message.0));
         }
         match channel {
             PruningChannel::States => {

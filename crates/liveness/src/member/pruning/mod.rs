@@ -13,21 +13,21 @@
 
 mod decision;
 mod exchange;
-mod facts;
 mod fairness;
 mod subgraph;
 mod task;
+mod task_order;
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_model::memory_shares;
 
-pub use self::exchange::{PruningChannel, receive_batch};
-pub use self::facts::FactTable;
-use self::facts::{AMBIGUOUS, DECIDED, Facts, Fingerprint};
+pub use self::exchange::receive_batch;
 use self::fairness::FairnessMasks;
 use self::task::Task;
+use self::task_order::TaskOrder;
 use super::block::BlockView;
+use super::facts::{AMBIGUOUS, DECIDED, FactTable, Facts, Fingerprint};
 use super::graph::Graph;
 use super::threads::{Threads, Worker};
 use super::{Environment, Round};
@@ -47,6 +47,8 @@ const MIN_TASKS_PER_THREAD: usize = 2;
 const MIN_SOLE_TASKS_PER_THREAD: usize = 16;
 /// All threads together hold at most one in this many states undecided. That bounds the work that an overflow wastes.
 const UNDECIDED_STATE_DIVISOR: usize = 16;
+/// The packed states move to disk until the table fits, and this part of its size for the tasks.
+const MIN_TASK_BYTES_DIVISOR: usize = 4;
 /// A thread may hold this many, however small the graph is.
 const MIN_UNDECIDED_LIMIT: usize = 1 << 16;
 
@@ -84,14 +86,9 @@ fn get_table<S: NodeSpace>(graph: &Graph<S>) -> Result<&FactTable> {
 
 /// Returns the fingerprints of the concatenated `states`, and starts to load their slots.
 fn prefetch_states(table: &FactTable, states: &[u64], word_count: usize) -> Vec<Fingerprint> {
-    let fingerprints = states.chunks_exact(word_count).map(Fingerprint::new);
+    let fingerprints = Vec::from_iter(states.chunks_exact(word_count).map(Fingerprint::new));
+    table.prefetch_slots(fingerprints.iter().copied());
     fingerprints
-        .inspect(|&it| table.prefetch_slot(it))
-        .collect()
-}
-
-pub fn discard_table<S: NodeSpace>(environment: Environment<S>, graph: &mut Graph<S>) {
-    (environment.host).release_memory(graph.facts.take().map_or(0, |table| table.count_bytes()));
 }
 
 /// Creates the table that the batches of the running round or the next need.
@@ -99,8 +96,8 @@ fn create_table<S: NodeSpace>(
     threads: &mut Threads<S>,
     environment: Environment<S>,
     graph: &mut Graph<S>,
+    pruning: &Pruning,
 ) -> Result {
-    let pruning = graph.pruning.as_ref().expect("a survey begins the pass");
     let (slot_count, mut slots) = (FactTable::count_slots(pruning.state_count), Vec::new());
     (environment.host).reserve_memory(slot_count * size_of::<u32>())?;
     threads.extend_vector(&mut slots, slot_count)?;
@@ -112,13 +109,13 @@ fn create_table<S: NodeSpace>(
     Ok(())
 }
 
-/// Begins a pass, and keeps the table if an earlier epoch has filled it for the same one. Returns whether the memory suffices.
+/// Begins a pass, and keeps the table if an earlier epoch has filled it for the same one. Also returns whether the memory suffices.
 fn start_pass<S: NodeSpace>(
     thread_count: usize,
     environment: Environment<S>,
     graph: &mut Graph<S>,
     (first_property, state_count): (usize, usize),
-) -> bool {
+) -> Result<(Pruning, bool)> {
     let problem = environment.space.get_problem();
     let (pass, slot_count) = (
         Pass::new(problem, first_property),
@@ -128,7 +125,7 @@ fn start_pass<S: NodeSpace>(
         it.is_complete && it.properties == pass.properties && it.slots.len() == slot_count
     };
     if !graph.facts.as_ref().is_some_and(is_reusable) {
-        discard_table(environment, graph);
+        graph.discard_facts(environment.host);
     }
     let table_bytes = graph
         .facts
@@ -143,26 +140,45 @@ fn start_pass<S: NodeSpace>(
         .map_or(2 * state_count, |_| usize::MAX);
     let max_task_bytes =
         max_state_count.min(max_concrete_count) * subgraph::estimate_node_bytes(problem);
-    let free_bytes = (environment.host).free_memory(table_bytes + thread_count * max_task_bytes);
-    let spare_bytes =
-        (memory_shares::PRUNING.compute_bytes(free_bytes as u64) as usize).checked_sub(table_bytes);
-    graph.pruning = Some(Pruning {
+    let needed_bytes = table_bytes + thread_count * max_task_bytes;
+    let get_share = || {
+        let free_bytes = (environment.host).free_memory(needed_bytes);
+        memory_shares::PRUNING.compute_bytes(free_bytes as u64) as usize
+    };
+    let min_bytes = needed_bytes.min(table_bytes + table_bytes / MIN_TASK_BYTES_DIVISOR);
+    graph.spill_cores(environment.host, || get_share() >= min_bytes)?;
+    let spare_bytes = get_share().checked_sub(table_bytes);
+    let pruning = Pruning {
         pass,
         fairness: FairnessMasks::new(problem),
         state_count,
         max_task_bytes: max_task_bytes.min(spare_bytes.unwrap_or(0) / thread_count),
         remaining_block_count: graph.blocks.len(),
-    });
-    spare_bytes.is_some()
+    };
+    Ok((pruning, spare_bytes.is_some()))
 }
 
 pub fn run_operation<S: NodeSpace>(
     threads: &mut Threads<S>,
     environment: Environment<S>,
-    graph: &mut Graph<S>,
+    (graph, pruning): (&mut Graph<S>, &mut Option<Pruning>),
     operation: &PruningOperation,
 ) -> Result<crate::Report> {
+    if graph.blocks.is_empty() {
+        return Ok(crate::Report::default());
+    }
     let mut survey = None;
+    if let PruningOperation::Survey {
+        first_property,
+        state_count,
+    } = *operation
+    {
+        let pass = (first_property, state_count as usize);
+        let (started, has_memory) =
+            start_pass(threads.get_thread_count(), environment, graph, pass)?;
+        (*pruning, survey) = (Some(started), Some(has_memory));
+    }
+    let pruning = pruning.as_mut().expect("a survey begins the pass");
     let list_peers = |members: &[u32]| {
         Vec::from_iter(
             members
@@ -172,26 +188,13 @@ pub fn run_operation<S: NodeSpace>(
         )
     };
     match *operation {
-        _ if graph.blocks.is_empty() => return Ok(crate::Report::default()),
-        PruningOperation::Survey {
-            first_property,
-            state_count,
-        } => {
-            let pass = (first_property, state_count as usize);
-            survey = Some(start_pass(
-                threads.get_thread_count(),
-                environment,
-                graph,
-                pass,
-            ));
-        }
         PruningOperation::InsertStates {
             piece,
             piece_count,
             ref members,
         } => {
             if piece == 0 {
-                create_table(threads, environment, graph)?;
+                create_table(threads, environment, graph, pruning)?;
             }
             let [start, end] = [piece, piece + 1].map(|it| graph.blocks.len() * it / piece_count);
             exchange::insert_states(
@@ -205,7 +208,7 @@ pub fn run_operation<S: NodeSpace>(
             sender,
             ref receivers,
         } => match graph.facts {
-            None => create_table(threads, environment, graph)?,
+            None => create_table(threads, environment, graph, pruning)?,
             Some(ref table) if sender == environment.member => {
                 exchange::send_table(environment, table, receivers)
             }
@@ -220,7 +223,6 @@ pub fn run_operation<S: NodeSpace>(
                 .facts
                 .iter_mut()
                 .for_each(|table| table.is_complete = true);
-            let pruning = graph.pruning.as_mut().expect("a survey begins the pass");
             let end = pruning.remaining_block_count;
             let start = graph.blocks[..end].partition_point(|block| block.position < min_position);
             pruning.remaining_block_count = start;
@@ -228,11 +230,12 @@ pub fn run_operation<S: NodeSpace>(
             decide_blocks(
                 threads,
                 environment.open_round(graph),
+                pruning,
                 &blocks,
                 &list_peers(members),
             )?;
         }
-        PruningOperation::Finish => {}
+        PruningOperation::Survey { .. } | PruningOperation::Finish => {}
     }
     let round = environment.open_round(graph);
     let mut findings = graph
@@ -241,7 +244,8 @@ pub fn run_operation<S: NodeSpace>(
         .map(FactTable::get_findings)
         .unwrap_or_default();
     if matches!(operation, PruningOperation::Finish) {
-        findings.entered_queries = test_start_states(threads, round, findings.entered_queries)?;
+        findings.entered_queries =
+            test_start_states(threads, round, &pruning.pass, findings.entered_queries)?;
     }
     let mut report = threads.take_report(environment.space);
     if let Some(has_memory) = survey {
@@ -254,16 +258,17 @@ pub fn run_operation<S: NodeSpace>(
         report.pruning.members = vec![(environment.member, graph.facts.is_some())];
     }
     report.pruning.findings = findings;
-    report.pruning.next_position = propose_position(threads.get_thread_count(), round);
+    report.pruning.next_position = propose_position(threads.get_thread_count(), round, pruning);
     Ok(report)
 }
 
 /// Returns the least position that the next round should take, unless no block remains.
-fn propose_position<S: NodeSpace>(thread_count: usize, round: Round<S>) -> Option<u64> {
-    let (blocks, remaining_count) = (
-        &round.graph.blocks,
-        round.graph.pruning.as_ref()?.remaining_block_count,
-    );
+fn propose_position<S: NodeSpace>(
+    thread_count: usize,
+    round: Round<S>,
+    pruning: &Pruning,
+) -> Option<u64> {
+    let (blocks, remaining_count) = (&round.graph.blocks, pruning.remaining_block_count);
     let min_task_count = match round.is_single_member {
         true => MIN_SOLE_TASKS_PER_THREAD,
         false => MIN_TASKS_PER_THREAD,
@@ -280,14 +285,10 @@ fn propose_position<S: NodeSpace>(thread_count: usize, round: Round<S>) -> Optio
 fn decide_blocks<S: NodeSpace>(
     threads: &mut Threads<S>,
     round: Round<S>,
+    pruning: &Pruning,
     blocks: &[usize],
     peers: &[u32],
 ) -> Result {
-    let pruning = round
-        .graph
-        .pruning
-        .as_ref()
-        .expect("a survey begins the pass");
     let shared = SharedState {
         problem: round.space.get_problem(),
         pass: &pruning.pass,
@@ -297,7 +298,13 @@ fn decide_blocks<S: NodeSpace>(
         peers,
     };
     let tasks = Vec::from_iter(blocks.chunks(BLOCKS_PER_TASK));
+    let get_level = |block: usize| round.graph.blocks[block].get_level();
+    let levels = tasks
+        .iter()
+        .map(|it| get_level(it[it.len() - 1])..=get_level(it[0]));
+    let order = TaskOrder::new(levels.collect());
     threads.run_tasks(round, tasks.len(), |worker, task| {
+        let running_task = order.start_task(task);
         let Worker {
             context, report, ..
         } = worker;
@@ -309,6 +316,7 @@ fn decide_blocks<S: NodeSpace>(
             round,
             get_evaluator::<S>(context),
             &mut report.pruning.counts,
+            &running_task,
         )
         .decide_blocks(tasks[task])
     })
@@ -318,10 +326,11 @@ fn decide_blocks<S: NodeSpace>(
 fn test_start_states<S: NodeSpace>(
     threads: &mut Threads<S>,
     round: Round<S>,
+    pass: &Pass,
     entered_queries: Facts,
 ) -> Result<Facts> {
     let (problem, table) = (round.space.get_problem(), get_table(round.graph)?);
-    let queries = round.graph.pruning.iter().flat_map(|it| &it.pass.queries);
+    let queries = pass.queries.iter();
     let queries =
         Vec::from_iter(queries.filter(|it| it.is_anchored && entered_queries & it.bit != 0));
     if queries.is_empty() {
@@ -377,14 +386,14 @@ pub fn record_facts<S: NodeSpace>(
     threads: &mut Threads<S>,
     environment: Environment<S>,
     graph: &mut Graph<S>,
-    scope: &LinkScope,
+    (scope, pruning): (&LinkScope, Option<Pruning>),
 ) -> Result {
     let (
         Some(Pruning { pass, .. }),
         Some(FactTable {
             is_complete: true, ..
         }),
-    ) = (graph.pruning.take(), &graph.facts)
+    ) = (pruning, &graph.facts)
     else {
         return Ok(());
     };

@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::facts::{AMBIGUOUS, DECIDED, FactTable, Facts, Fingerprint};
 use crate::Problem;
 use crate::evaluator::{StepLabel, count_label_words};
+use crate::member::facts::{AMBIGUOUS, DECIDED, FactTable, Facts, Fingerprint};
 
 /// A mark is one of these, or 1 plus a position in the stack of a decomposition.
 const UNVISITED: u32 = 0;

@@ -2,22 +2,27 @@
 //!
 //! Batches of states are expanded depth first, so that most of them soon reach only expanded ones. Tasks share
 //! nothing but the facts of decided states. Those are exact, so tasks that overlap only repeat work.
+//! To bound that, a task that grows beyond its blocks waits for those of deeper levels.
 
 use fleetcheck_model::PropertyKind;
 
 use super::decision::Decider;
-use super::exchange::{PruningChannel, send_words};
-use super::facts::{DECIDED, Facts, Fingerprint};
+use super::exchange::send_words;
 use super::subgraph::{Subgraph, SubgraphEdge};
+use super::task_order::RunningTask;
 use super::{SharedState, abandon_pass, prefetch_states};
 use crate::check::pass::GOAL_GROUP_COUNT;
 use crate::evaluator::{BATCH_LENGTH, PredicateEvaluator, StateMask, StepLabel, count_label_words};
 use crate::member::Round;
 use crate::member::block::BlockView;
+use crate::member::facts::{DECIDED, Facts, Fingerprint};
+use crate::member::outbox::PruningChannel;
 use crate::{NodeSpace, PruningCounts, Result};
 
 /// The vertices that a task adds between two decompositions, at least. It stays in the cache with this many.
 const MIN_GROWTH_COUNT: usize = 1024;
+/// A task that has expanded one more state for this many of its own has left its blocks.
+const EXCESS_DIVISOR: u64 = 4;
 /// A task sends its facts when it has this many, and at its end.
 const MESSAGE_BATCH_LENGTH: usize = 1 << 14;
 
@@ -44,6 +49,10 @@ struct OpenStep {
 pub(super) struct Task<'a, S: NodeSpace> {
     round: Round<'a, S>,
     decider: Decider<'a>,
+    /// `None` once the task has waited for the deeper ones.
+    running_task: Option<&'a RunningTask<'a>>,
+    /// The value of [`PruningCounts::expanded_count`] at which it waits for them.
+    max_expanded_count: u64,
     /// Has every unexpanded vertex, and the next to be expanded last.
     pending_vertices: Vec<u32>,
     /// The number of vertices at which the next decomposition is due.
@@ -75,6 +84,7 @@ impl<'a, S: NodeSpace> Task<'a, S> {
         round: Round<'a, S>,
         evaluator: &'a mut PredicateEvaluator,
         counts: &'a mut PruningCounts,
+        running_task: &'a RunningTask<'a>,
     ) -> Self {
         let subgraph = Subgraph::new(
             round.word_count,
@@ -82,6 +92,8 @@ impl<'a, S: NodeSpace> Task<'a, S> {
         );
         Self {
             round,
+            running_task: Some(running_task),
+            max_expanded_count: counts.expanded_count + MIN_GROWTH_COUNT as u64,
             decider: Decider {
                 shared,
                 subgraph,
@@ -126,6 +138,8 @@ impl<'a, S: NodeSpace> Task<'a, S> {
                     self.pending_vertices.push(vertex);
                 }
             }
+            let state_count = u64::from(view.block.node_count);
+            self.max_expanded_count += state_count + state_count / EXCESS_DIVISOR;
             // Expanded vertices wait for the earlier ones, so those stay on top.
             self.pending_vertices.rotate_left(earlier_count);
             self.expand_vertices(BATCH_LENGTH - 1)?;
@@ -167,7 +181,14 @@ impl<'a, S: NodeSpace> Task<'a, S> {
             }
             let (subgraph, max_bytes) =
                 (&self.decider.subgraph, self.decider.shared.max_task_bytes);
-            if subgraph.vertices.len() >= self.max_vertex_count
+            let is_large = self.decider.counts.expanded_count > self.max_expanded_count
+                || subgraph.count_bytes() > max_bytes / 2;
+            let waiting_task = self.running_task.take_if(|_| is_large);
+            if let Some(task) = waiting_task {
+                task.wait_for_deeper_tasks(self.decider.shared.problem)?;
+            }
+            if waiting_task.is_some()
+                || subgraph.vertices.len() >= self.max_vertex_count
                 || subgraph.count_bytes() > max_bytes
             {
                 self.decider.decide_components()?;
@@ -300,7 +321,6 @@ impl<'a, S: NodeSpace> Task<'a, S> {
                     shared.problem.canonicalize_state(step.successor);
                     (Fingerprint::new(step.successor), true)
                 };
-                shared.table.prefetch_slot(fingerprint);
                 step.label.0.iter().for_each(|&word| labels.push(word));
                 steps.push(Step {
                     source: step.source as u32,
@@ -332,6 +352,7 @@ impl<'a, S: NodeSpace> Task<'a, S> {
             *facts = subgraph.vertices[vertex as usize].inheritable_facts;
         }
         self.open_steps.clear();
+        (shared.table).prefetch_slots(self.steps.iter().map(|step| step.fingerprint));
         for (index, step) in self.steps.iter().enumerate() {
             let missing_facts = &mut missing_facts[step.source as usize];
             let mut inheritable_facts = *missing_facts;

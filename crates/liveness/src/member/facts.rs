@@ -119,10 +119,13 @@ impl FactTable {
         )
     }
 
-    /// Starts to load the first slot of `fingerprint`.
+    /// Starts to load the first slot of each of `fingerprints`. A miss of the TLB stalls the processor, so the misses overlap
+    /// only in a loop that does nothing else.
     #[inline]
-    pub(crate) fn prefetch_slot(&self, fingerprint: Fingerprint) {
-        fleetcheck_flat::prefetch_element(&self.slots, self.locate_fingerprint(fingerprint).0);
+    pub(crate) fn prefetch_slots(&self, fingerprints: impl Iterator<Item = Fingerprint>) {
+        for fingerprint in fingerprints {
+            fleetcheck_flat::prefetch_element(&self.slots, self.locate_fingerprint(fingerprint).0);
+        }
     }
 
     /// Returns the first slot from `slot` on that is empty or has `tag`, with its content.

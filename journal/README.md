@@ -113,6 +113,7 @@ The third fix to one mechanism starts with a review of its design note.
 | [Balance under turnover](design/balance-under-turnover.md) | Restored shards are placed by their sizes, and loaded in short steps |
 | [Sorted runs](design/sorted-runs.md) | Blocks sorted on dictionary ranks, and shards that merge them instead of spilling a table |
 | [Spilling in wall time](design/spilling-in-wall-time.md) | Why threads waited under memory pressure, what was not bounded, and the cost of each step of a merge |
+| [Buffers in cold shards](design/cold-buffers.md) | Successors are sorted without a visited set, merges get twice the memory, and a faster block format gains little |
 | [Token workers](design/token-workers.md) | Workers without a log or a stored id, and a leader whose state is bounded under turnover |
 | [Exhausted runs](design/exhausted-runs.md) | A run is repeated only if an allocation exceeds every capacity that has failed |
 | [Concurrent runs](design/concurrent-runs.md) | Large runs get disjoint shares of the workers, and small ones run beside them |

@@ -32,12 +32,14 @@ pub enum Hook {
     DiscardOpenLevels,
     /// Plants a fault: no delta has what an aborted round has inserted.
     ForgetAbortedInserts,
-    /// Plants a fault: the blocks of a delta lack one of its entries.
+    /// Plants a fault: the blocks of a delta lack some of its entries.
     OmitEncodedEntry,
     /// Plants a fault: a chain advances to a position without the deltas of that position.
     OmitSavedDeltas,
     /// Plants a fault: a merge of several sections does not read the smallest.
     SkipMergedSection,
+    /// Plants a fault: the sort of a cold shard's successors does not read the first of them.
+    SkipBufferedChunk,
     /// Plants a fault: a restored shard does not compare its candidates with its closed levels.
     IgnoreRestoredLevels,
     /// Plants a fault: the visited set of a restored shard lacks the last block of its closed levels.
@@ -55,7 +57,7 @@ pub enum Hook {
     CollectGarbage,
     /// Gives the flat space new, random dictionaries before each level.
     RandomCodecs,
-    /// Clears the dictionaries of the flat space before the pieces of every third level.
+    /// Clears the dictionaries of the flat space before and within the pieces of every third level.
     ClearDictionaries,
     /// Samples the flat space whenever it has doubled, and moves it to each new key.
     ChangeKeys,

@@ -39,7 +39,7 @@ pub use portable::{read_rows, write_rows};
 #[cfg(feature = "planted-faults")]
 pub use processor::ALLOWS_AVX512;
 pub use processor::{prefetch_element, run_vectorized};
-pub use ranked::{BlockBounds, BlockCodec, Merger, RankedRows, RowFormat, SortedBlock};
+pub use ranked::{BlockBounds, BlockCodec, Merger, RankedRows, RowFormat, RowSorter, SortedBlock};
 pub use rows::Rows;
 pub use sample::StateSample;
 pub use summary::CodecSummary;

@@ -80,8 +80,10 @@ pub const INBOX_SPILLING: Share = create_share(66, 100);
 pub const INBOX_BLOCK: Share = create_share(1, 4096);
 /// The visited sets of all shards, which are not flushed while they are smaller.
 pub const UNFLUSHED_TABLES: Share = create_share(1, 8);
-/// The merges of sorted sections on all threads.
-pub const MERGES: Share = create_share(1, 4);
+/// The merges of sorted sections on all threads. The buffers of all cold shards are sorted before, which frees as much.
+pub const MERGES: Share = create_share(1, 2);
+/// The least that they get, of a quarter of the memory limit if that exceeds the threshold.
+pub const MIN_MERGES: Share = create_share(1, 4);
 /// A visited set with its new level, or a slice of the ranking of a level. Work on it takes up to three times as much.
 pub const WORKING_SET: Share = create_share(1, 16);
 /// The visited set of a sole shard is archived at this size, because it triples while it grows.

@@ -89,6 +89,8 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     }
     /// No entry may exist meanwhile, packed or in a table.
     fn clear_dictionaries(&self) {}
+    /// Changes for good to entries without dictionaries, under the conditions of [`Self::update_encoding`].
+    fn stop_compressing(&self) {}
     /// Returns `None` if an entry is a core followed by one word for its set.
     fn get_key_form(&self) -> Option<KeyForm<'_>> {
         None

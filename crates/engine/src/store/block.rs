@@ -276,6 +276,11 @@ impl Section {
         self.blocks.iter().filter(|block| block.get_row_count() > 0)
     }
 
+    /// Returns the rows of the longest block. They depend on the memory of the member that has encoded it.
+    pub fn get_max_block_length(&self) -> usize {
+        (self.blocks.iter().map(|it| it.get_row_count()).max()).unwrap_or(0)
+    }
+
     pub fn count_rows(&self) -> u64 {
         let headers = self.blocks.iter().map(|block| block.header);
         headers.map(|header| u64::from(header.row_count)).sum()

@@ -18,7 +18,7 @@ pub use super::run::{RunKind, RunRef};
 use crate::CountChecksum;
 use crate::search::position::Position;
 
-const FORMAT_VERSION: u64 = 3;
+const FORMAT_VERSION: u64 = 4;
 const LEVELS_EXTENSION: &str = ".levels";
 const DELTAS_EXTENSION: &str = ".deltas";
 

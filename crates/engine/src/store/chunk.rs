@@ -7,13 +7,15 @@ use fleetcheck_flat::Rows;
 use parking_lot::Mutex;
 
 use super::block::Block;
-use super::encoding::decode_entries;
+use super::encoding::decode_entry_range;
 use crate::error::RoundResult;
 use crate::space::StateSpace;
 
 /// A block that the tasks which read it decode only once, if its entries survive a garbage collection.
 pub struct SharedBlock {
     block: Arc<Block>,
+    /// Only these are decoded, since their values enter the dictionaries.
+    rows: Range<usize>,
     /// The indexes of its rows in the order in which they are read, unless that is theirs.
     order: Option<Vec<u32>>,
     /// The packed entries are freed once this many have been read.
@@ -23,17 +25,26 @@ pub struct SharedBlock {
 }
 
 impl SharedBlock {
-    pub fn new(block: &Arc<Block>, order: Option<Vec<u32>>, read_count: usize) -> Arc<Self> {
+    /// Each of `rows` is read once.
+    pub fn new(block: &Arc<Block>, rows: Range<usize>) -> Arc<Self> {
         Arc::new(Self {
             block: Arc::clone(block),
-            order,
-            read_count,
+            read_count: rows.len(),
+            rows,
+            order: None,
             packed: Mutex::new(None),
         })
     }
 
-    pub fn has_block(&self, block: &Arc<Block>) -> bool {
-        Arc::ptr_eq(&self.block, block)
+    /// All rows are read in `order`, any number of times.
+    pub fn with_order(block: &Arc<Block>, order: Vec<u32>) -> Arc<Self> {
+        Arc::new(Self {
+            block: Arc::clone(block),
+            rows: 0..block.get_row_count(),
+            order: Some(order),
+            read_count: usize::MAX,
+            packed: Mutex::new(None),
+        })
     }
 
     /// Returns the packed entries, of which the caller reads `entry_count`.
@@ -47,7 +58,12 @@ impl SharedBlock {
             Some(cached) => cached,
             None => {
                 let mut entries = Vec::new();
-                decode_entries((space, context), &self.block, true, &mut entries)?;
+                decode_entry_range(
+                    (space, context),
+                    (&self.block, self.rows.clone()),
+                    true,
+                    &mut entries,
+                )?;
                 if let Some(order) = &self.order {
                     let rows = std::mem::take(&mut entries);
                     Rows::new(&rows[..], space.get_entry_length()).gather_rows(order, &mut entries);
@@ -86,12 +102,20 @@ impl ChunkSlice {
         context: &mut S::Context,
         entries: &mut Vec<u64>,
     ) -> RoundResult {
-        let packed = match &self.source {
-            ChunkSource::Packed(packed) => packed,
-            ChunkSource::Saved(block) => &block.load_entries((space, context), self.range.len())?,
+        let (packed, first_row) = match &self.source {
+            ChunkSource::Packed(packed) => (packed, 0),
+            ChunkSource::Saved(block) => (
+                &block.load_entries((space, context), self.range.len())?,
+                block.rows.start,
+            ),
         };
         entries.clear();
-        space.unpack_entries(context, packed, self.range.clone(), entries);
+        space.unpack_entries(
+            context,
+            packed,
+            self.range.start - first_row..self.range.end - first_row,
+            entries,
+        );
         Ok(())
     }
 

@@ -4,6 +4,7 @@
 //! [ranked rows](RankedRows). Sets are in the order of their cores, and a block has the nodes of its sets.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::sync::Arc;
 
 use fleetcheck_flat::{BlockCodec, RankedRows, RowFormat, Rows};
@@ -20,6 +21,8 @@ const MAX_BLOCK_LENGTH: usize = 1 << 15;
 /// Blocks of candidates are shorter by up to this factor, but not below the length.
 const MAX_DELTA_DIVISOR: usize = 8;
 const MIN_DELTA_BLOCK_LENGTH: usize = 1536;
+/// The factor grows by 1 after this many deltas.
+const DELTAS_PER_DIVISOR: usize = 2;
 /// Bounds the values of a block of large states.
 const MAX_BLOCK_WORDS: usize = 1 << 20;
 /// A merge has room for this many blocks.
@@ -40,8 +43,8 @@ pub fn get_chunk_length(space: &impl StateSpace) -> usize {
 }
 
 /// Returns the memory of a typical decoded row, with its share of the values.
-pub fn estimate_row_bytes(format: &RowFormat) -> usize {
-    16 + 8 * format.payload_length + format.word_count / 2
+pub fn estimate_row_bytes(format: &RowFormat, budget: &MemoryBudget) -> usize {
+    16 + 8 * format.payload_length + budget.get_value_bytes_per_row().max(format.word_count / 2)
 }
 
 /// Returns the most rows of a new block.
@@ -49,16 +52,22 @@ pub fn get_block_length(space: &impl StateSpace, budget: &MemoryBudget) -> usize
     let Some(format) = space.get_key_form().map(|form| form.get_format()) else {
         return get_chunk_length(space);
     };
-    (budget.get_merge_bytes() as usize / (BLOCKS_PER_MERGE * estimate_row_bytes(&format)))
+    (budget.get_merge_bytes() as usize / (BLOCKS_PER_MERGE * estimate_row_bytes(&format, budget)))
         .min(MAX_BLOCK_WORDS / (format.word_count + format.payload_length))
         .clamp(MIN_BLOCK_LENGTH, MAX_BLOCK_LENGTH)
 }
 
-/// Returns the most rows of a new block of candidates. Those compress as well in short blocks, of which a merge holds more.
-pub fn get_delta_block_length<S: StateSpace>(space: &S, budget: &MemoryBudget) -> usize {
+/// Returns the most rows of a block of a delta that follows `delta_count` others of its level. A merge holds one block of
+/// each, so the later deltas have shorter ones.
+pub fn get_delta_block_length<S: StateSpace>(
+    space: &S,
+    budget: &MemoryBudget,
+    delta_count: usize,
+) -> usize {
     let length = get_block_length(space, budget);
+    let max_divisor = (length / MIN_DELTA_BLOCK_LENGTH).clamp(1, MAX_DELTA_DIVISOR);
     match S::CAN_SPILL_PACKED {
-        true => length / (length / MIN_DELTA_BLOCK_LENGTH).clamp(1, MAX_DELTA_DIVISOR),
+        true => length / (1 + delta_count / DELTAS_PER_DIVISOR).min(max_divisor),
         false => length,
     }
 }
@@ -123,14 +132,29 @@ pub fn decode_entries<S: StateSpace>(
     needs_payloads: bool,
     entries: &mut Vec<u64>,
 ) -> RoundResult {
+    let rows = (block, 0..block.get_row_count());
+    decode_entry_range((space, context), rows, needs_payloads, entries)
+}
+
+/// Like [`decode_entries`], for the rows in `range`.
+pub fn decode_entry_range<S: StateSpace>(
+    (space, context): (&S, &mut S::Context),
+    (block, range): (&Block, Range<usize>),
+    needs_payloads: bool,
+    entries: &mut Vec<u64>,
+) -> RoundResult {
     entries.clear();
     let Some(form) = space.get_key_form() else {
         let bytes = lz4_flex::decompress_size_prepended(&block.read_bytes()?);
         let bytes = bytes.map_err(describe_error("malformed block of sets"))?;
-        return space.decode_entries(context, &bytes, entries);
+        space.decode_entries(context, &bytes, entries)?;
+        entries.truncate(range.end * space.get_entry_length());
+        entries.drain(..entries.len().min(range.start * space.get_entry_length()));
+        return Ok(());
     };
     let mut format = form.get_format();
     format.payload_length *= usize::from(needs_payloads);
-    decode_ranked_rows(block, &format)?.append_keys(form.codec, form.payload_length, entries);
+    let rows = decode_ranked_rows(block, &format)?.into_range(range);
+    rows.append_keys(form.codec, form.payload_length, entries);
     Ok(())
 }

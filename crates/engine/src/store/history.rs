@@ -53,8 +53,6 @@ pub struct History {
     chunk_length: usize,
     /// The index and the table of the last section of several levels that was read.
     last_table: Mutex<Option<(usize, Arc<LevelTable>)>>,
-    /// The block that the last piece ended in, with the row that follows the piece.
-    cut_block: Mutex<Option<(Arc<SharedBlock>, usize)>>,
 }
 
 impl History {
@@ -66,7 +64,6 @@ impl History {
             index_bytes: 0,
             chunk_length: get_chunk_length(space),
             last_table: Mutex::new(None),
-            cut_block: Mutex::new(None),
         }
     }
 
@@ -194,19 +191,9 @@ impl History {
         } else if let Some((section, _)) = self.sections.get(index)
             && section.levels.start == level
         {
-            let cut_block = &mut *self.cut_block.lock();
-            let previous = cut_block.take();
             slices.extend(section.blocks.iter().filter_map(|block| {
                 let range = select_overlap(block.get_row_count())?;
-                let shared = match &previous {
-                    Some((shared, start)) if shared.has_block(block) && *start == range.start => {
-                        Arc::clone(shared)
-                    }
-                    _ => SharedBlock::new(block, None, block.get_row_count() - range.start),
-                };
-                *cut_block =
-                    (range.end < block.get_row_count()).then(|| (Arc::clone(&shared), range.end));
-                let source = ChunkSource::Saved(shared);
+                let source = ChunkSource::Saved(SharedBlock::new(block, range.clone()));
                 Some(ChunkSlice { source, range })
             }));
         }
@@ -271,7 +258,7 @@ impl History {
 
     /// Frees the decoded rows that it keeps for later reads.
     pub fn clear_cache(&mut self) {
-        (*self.last_table.get_mut(), *self.cut_block.get_mut()) = (None, None);
+        *self.last_table.get_mut() = None;
     }
 
     /// Returns the resident levels below `level_count` that the next section gets, each with its own totals.

@@ -63,7 +63,7 @@ impl LevelTable {
         for index in 1..levels.len() {
             levels[index].1 = levels[index - 1].1 + levels[index].1;
         }
-        let rows = SharedBlock::new(rows, Some(sort_rows_by_level(&level_indexes)), usize::MAX);
+        let rows = SharedBlock::with_order(rows, sort_rows_by_level(&level_indexes));
         Ok(Self { levels, rows })
     }
 

@@ -4,7 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use fleetcheck_model::{MemoryTracker, memory_shares};
+use fleetcheck_model::MemoryTracker;
+use fleetcheck_model::memory_shares::{self, Share};
 use parking_lot::{Condvar, Mutex};
 
 use crate::error::RoundError;
@@ -25,6 +26,8 @@ const THREAD_BYTES: u64 = 8 << 20;
 pub const MIN_THREAD_BYTES: u64 = 12 << 20;
 /// Entries wait in blocks, each of which is packed and written as a whole.
 const MAX_BLOCK_BYTES: u64 = 128 << 10;
+/// The sizes of the deltas are halved whenever they cover this many rows.
+const MAX_RECENT_ROW_COUNT: usize = 1 << 22;
 /// Holds a few entries, whatever the spill threshold is.
 const MIN_WORKING_SET_BYTES: u64 = 256;
 
@@ -49,6 +52,9 @@ pub struct MemoryBudget {
     /// In the closed levels of all owned shards.
     entry_count: AtomicU64,
     has_flushed_table: AtomicBool,
+    has_cleared_dictionaries: AtomicBool,
+    /// The bytes of the distinct values and the rows, each summed over the recent deltas.
+    delta_sizes: Mutex<(usize, usize)>,
     /// Charges are rounded to 2 to this power, which keeps most updates away from the shared counter.
     granule_shift: u32,
     /// The workspace that all threads would need for shards of the size that was seen last.
@@ -78,6 +84,8 @@ impl MemoryBudget {
             shard_count: AtomicU64::new(1),
             entry_count: AtomicU64::new(0),
             has_flushed_table: AtomicBool::new(false),
+            has_cleared_dictionaries: AtomicBool::new(false),
+            delta_sizes: Mutex::default(),
             granule_shift: (scale / GRANULE_DIVISOR)
                 .clamp(1, MAX_GRANULE_BYTES)
                 .ilog2(),
@@ -117,6 +125,31 @@ impl MemoryBudget {
     /// Records that a visited set did not fit in memory.
     pub fn record_flushed_table(&self) {
         self.has_flushed_table.store(true, Relaxed);
+    }
+
+    pub fn record_cleared_dictionaries(&self) {
+        self.has_cleared_dictionaries.store(true, Relaxed);
+    }
+
+    /// Whether reading the closed levels can add all their values to the dictionaries.
+    pub fn has_cleared_dictionaries(&self) -> bool {
+        self.has_cleared_dictionaries.load(Relaxed)
+    }
+
+    /// Records that the distinct values in a delta of `row_count` rows have `value_bytes`.
+    pub fn record_delta(&self, value_bytes: usize, row_count: usize) {
+        let sizes = &mut *self.delta_sizes.lock();
+        let shift = u32::from(sizes.1 > MAX_RECENT_ROW_COUNT);
+        *sizes = (
+            (sizes.0 >> shift) + value_bytes,
+            (sizes.1 >> shift) + row_count,
+        );
+    }
+
+    /// Returns the mean over the recent deltas, or 0. It is the size of a state if no value recurs.
+    pub fn get_value_bytes_per_row(&self) -> usize {
+        let (value_bytes, row_count) = *self.delta_sizes.lock();
+        value_bytes / row_count.max(1)
     }
 
     /// Returns the charged bytes. A flush frees most of them, so the memory counts as half full after the first.
@@ -175,7 +208,9 @@ impl MemoryBudget {
 
     /// Returns the memory of one merge of sorted sections.
     pub fn get_merge_bytes(&self) -> u64 {
-        memory_shares::MERGES.compute_bytes(self.get_guaranteed_bytes()) / self.get_thread_count()
+        let min_bytes = memory_shares::MIN_MERGES.compute_bytes(self.get_guaranteed_bytes());
+        (memory_shares::MERGES.compute_bytes(self.get_spill_threshold())).max(min_bytes)
+            / self.get_thread_count()
     }
 
     /// Returns the size below which a visited set stays in memory under any pressure.
@@ -237,11 +272,20 @@ impl MemoryBudget {
         if self.expected_workspace_bytes.load(Relaxed) != expected_bytes {
             self.expected_workspace_bytes.store(expected_bytes, Relaxed);
         }
+        self.reserve_within_share(bytes, memory_shares::WORKSPACES)
+    }
+
+    /// Like [`Self::reserve_exact_workspace`], for a merge. No shard grows beside it, so it adds no pressure.
+    pub fn reserve_merge_workspace(self: &Arc<Self>, bytes: u64) -> Option<Workspace> {
+        self.reserve_within_share(bytes, memory_shares::MERGES)
+    }
+
+    fn reserve_within_share(self: &Arc<Self>, bytes: u64, share: Share) -> Option<Workspace> {
         let get_limit = || match self.lease.is_congested() {
             true => 0,
-            false => memory_shares::WORKSPACES.compute_bytes(self.get_available_bytes()),
+            false => share.compute_bytes(self.get_available_bytes()),
         };
-        if expected_bytes <= get_limit() {
+        if bytes * self.get_thread_count() <= get_limit() {
             return None;
         }
         let mut reserved_bytes = self.reserved_workspace_bytes.lock();

@@ -18,7 +18,10 @@ use crate::{CountChecksum, Hook};
 
 /// One block of each included section may take this part of the memory. More sections are merged in several passes.
 const INCLUDED_DIVISOR: usize = 3;
-const MIN_INCLUDED_COUNT: usize = 8;
+/// A pass has room for at least this many blocks of the member's own length.
+const MIN_INCLUDED_BLOCK_COUNT: usize = 8;
+/// It merges this many sections, however long their blocks are.
+pub const MIN_INCLUDED_COUNT: usize = 2;
 /// The memory of a window with its copies, as a multiple of that of its rows.
 const WINDOW_FACTOR: usize = 5;
 const MIN_WINDOW_LENGTH: usize = 128;
@@ -85,7 +88,7 @@ impl SortedBlock for StoredBlock<'_> {
 /// Returns how many of the first `sections` one pass can merge, if it holds blocks of `max_row_count` rows in all.
 fn count_fitting_sections(sections: &VecDeque<Arc<Section>>, max_row_count: usize) -> usize {
     let row_counts = sections.iter().scan(0, |row_count, section| {
-        *row_count += (section.blocks.iter().map(|it| it.get_row_count()).max()).unwrap_or(0);
+        *row_count += section.get_max_block_length();
         Some(*row_count)
     });
     (row_counts
@@ -128,13 +131,17 @@ impl<'a, S: StateSpace> SectionMerger<'a, S> {
         let mut included = Vec::from(included);
         included.sort_by_cached_key(|section| section.count_rows());
         let mut included = VecDeque::from(included);
-        let row_capacity =
-            self.storage.budget.get_merge_bytes() as usize / estimate_row_bytes(&self.format);
-        while let count = count_fitting_sections(&included, row_capacity / INCLUDED_DIVISOR)
+        let row_capacity = self.storage.budget.get_merge_bytes() as usize
+            / estimate_row_bytes(&self.format, &self.storage.budget);
+        let own_length = get_block_length(self.space, &self.storage.budget);
+        let max_included_count =
+            (row_capacity / INCLUDED_DIVISOR).max(MIN_INCLUDED_BLOCK_COUNT * own_length);
+        while let count = count_fitting_sections(&included, max_included_count)
             && count < included.len()
         {
+            let block_length =
+                get_delta_block_length(self.space, &self.storage.budget, included.len());
             let sections = included.drain(..count.min(included.len() - count + 1));
-            let block_length = get_delta_block_length(self.space, &self.storage.budget);
             let union = self.write_union(&Vec::from_iter(sections), block_length)?;
             included.push_back(union);
         }

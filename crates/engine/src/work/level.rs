@@ -2,20 +2,21 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fleetcheck_model::memory_shares;
 use parking_lot::Mutex;
 
+use super::dictionary_bound::{DictionaryGrowth, can_clear_dictionaries};
 use super::executor::RoundInput;
 use super::frontier::{Frontier, TaskQueues};
 use super::level_numbers::LevelNumbers;
 use super::origin_order::{OrderedEntries, list_windows};
-use super::owned_shards::OwnedShards;
 use super::round::Round;
 use super::router::Destinations;
 use super::threads::ThreadState;
 use super::wire;
+use crate::CountChecksum;
 use crate::error::{Interruption, RoundResult, ensure};
 use crate::search::forecast::estimate_growth;
 use crate::search::ledger::Ledger;
@@ -30,14 +31,11 @@ use crate::store::chunk::ChunkSlice;
 use crate::store::encoding::get_chunk_length;
 use crate::store::inbox::Channel;
 use crate::store::memory::{MemoryAccount, Pressure};
-use crate::{CountChecksum, Hook};
 
 /// A search on a single shard ends its round after about this many entries, so that it reports
 /// progress, plans and saves checkpoints.
 const MAX_NARROW_ENTRIES: u64 = 1 << 14;
 const MAX_NARROW_TIME: std::time::Duration = std::time::Duration::from_millis(20);
-/// Other runs can lower the available memory to 0, which must not clear the dictionaries in every piece.
-const MIN_CLEARED_BYTES: u64 = 4 << 20;
 /// Clearing small dictionaries often costs less than a codec with more columns, so a choice assumes this much memory.
 const MIN_CHOICE_BYTES: u64 = 128 << 20;
 /// A new codec converts all stored states. Unless the dictionaries outgrow their memory, that pays only if the rest of the
@@ -67,36 +65,6 @@ fn close_level<S: StateSpace>(
     let closed = states.close_level(context, level, false)?;
     states.spill_if_over_budget(context)?;
     Ok(Some(closed))
-}
-
-/// A deep search would have to rebuild its archive.
-fn can_clear_dictionaries<S: StateSpace>(shards: &OwnedShards<S>) -> bool {
-    shards.storage.directory.is_some() && shards.map.shards.len() > 1
-}
-
-/// Clears the dictionaries if they have outgrown their share. They then hold only the values of later pieces.
-fn bound_dictionaries<S: StateSpace>(round: &mut Round<S>, step: LevelStep) -> RoundResult {
-    let Destinations {
-        space,
-        shards,
-        budget,
-        ..
-    } = round.destinations;
-    let max_bytes = memory_shares::CLEARED_DICTIONARIES.compute_bytes(budget.get_available_bytes());
-    let (bytes, hooks) = (
-        space.get_dictionary_bytes() as u64,
-        &space.get_compiled().problem.hooks,
-    );
-    let is_due = bytes > max_bytes.max(MIN_CLEARED_BYTES)
-        || bytes > 0 && hooks.contains(Hook::ClearDictionaries) && step.level % 3 == 2;
-    if !is_due || !can_clear_dictionaries(shards) || !shards.retired.is_empty() {
-        return Ok(());
-    }
-    tracing::debug!(step.level, bytes, "clearing the dictionaries");
-    round.visit_shards(|state, shard| shard.states.lock().release_entries(&mut state.context))?;
-    (round.threads.pool.iterate_states()).for_each(|state| state.frontier = None);
-    space.clear_dictionaries();
-    Ok(())
 }
 
 /// Lets the space change the form of entries, unless a shard still holds some.
@@ -226,6 +194,12 @@ pub fn close_shards<S: StateSpace>(round: &mut Round<S>, level: u32) -> RoundRes
     let (space, shards) = (round.destinations.space, &round.destinations.shards.owned);
     let is_open = |shard: &&Arc<OwnedShard<S>>| shard.states.lock().get_level_count() <= level;
     let mut pending = Vec::from_iter(shards.iter().rev().filter(is_open));
+    // The merges need the memory of all buffers.
+    if pending.iter().any(|shard| !shard.states.lock().is_warm()) {
+        round.run_tasks(&pending, |state, shard| {
+            shard.states.lock().compress_buffer(&mut state.context)
+        })?;
+    }
     // The longest merges are taken first, so that the threads finish together.
     pending.sort_by_cached_key(|shard| {
         let states = shard.states.lock();
@@ -247,11 +221,19 @@ pub fn explore_piece<S: StateSpace>(
     input: RoundInput,
     step: LevelStep,
     numbers: &mut LevelNumbers,
+    growth: &mut DictionaryGrowth,
 ) -> RoundResult<LevelReport> {
     let destinations = round.destinations;
     let (shards, level) = (destinations.shards, step.level);
-    bound_dictionaries(round, step)?;
+    growth.bound_dictionaries(round, level)?;
+    let get_codec =
+        || (destinations.space.get_key_form()).map(|form| std::ptr::from_ref(form.codec));
+    let previous_codec = get_codec();
     update_encoding(destinations, step, &input.search.ledger);
+    if get_codec() != previous_codec && destinations.budget.get_available_bytes() < MIN_CHOICE_BYTES
+    {
+        growth.forget_rate();
+    }
     let mut inserted = Level::default();
     for shard in &shards.owned {
         let history = &shard.states.lock().history;
@@ -264,35 +246,48 @@ pub fn explore_piece<S: StateSpace>(
         inserted.entry_count +=
             history.count_entries_below(level + 1)? - history.count_entries_below(level)?;
     }
-    let list_cell = |(cell, fractions)| Ok((cell, round.list_piece(level, fractions)?));
-    let cells = numbers
-        .list_cells(step.from..step.to)
-        .into_iter()
-        .map(list_cell);
-    let cells = cells.collect::<RoundResult<Vec<_>>>()?;
-    let chunks = cells.iter().flat_map(|(_, chunks)| chunks);
-    let listed_entry_count = chunks.map(|chunk| chunk.range.len() as u64).sum();
-
-    let (frontiers, start) = (
-        take_frontiers(round, level, inserted.entry_count),
-        Instant::now(),
-    );
-    let uses_frontiers = destinations.space.uses_frontiers()
-        && destinations.table.is_all_local
-        && shards.owned.len() > 1
-        && step.is_whole()
-        && !step.is_replay
-        && destinations.budget.get_pressure() == Pressure::None;
-    let expanded = match uses_frontiers {
-        true => {
-            let chunks = cells.into_iter().flat_map(|(_, chunks)| chunks);
-            expand_frontiers(round, frontiers, chunks.collect(), step)?
+    let mut frontiers = take_frontiers(round, level, inserted.entry_count);
+    let (mut listed_entry_count, mut expansion_time) = (0, Duration::ZERO);
+    let (mut expanded, mut from) = (CountChecksum::default(), step.from);
+    let mut is_last = false;
+    // An empty piece has one interval too, which completes the queue of chunks.
+    while !is_last {
+        let interval =
+            growth.select_interval(destinations, (level, inserted.entry_count), from..step.to);
+        let (is_whole, previous_bytes) = (
+            interval == (0..WHOLE),
+            destinations.space.get_dictionary_bytes(),
+        );
+        (from, is_last) = (interval.end, interval.end == step.to);
+        let list_cell = |(cell, fractions)| Ok((cell, round.list_piece(level, fractions)?));
+        let cells = numbers.list_cells(interval).into_iter().map(list_cell);
+        let cells = cells.collect::<RoundResult<Vec<_>>>()?;
+        let chunks = cells.iter().flat_map(|(_, chunks)| chunks);
+        let entry_count = chunks.map(|chunk| chunk.range.len() as u64).sum();
+        let (frontiers, start) = (frontiers.take(), Instant::now());
+        let uses_frontiers = destinations.space.uses_frontiers()
+            && destinations.table.is_all_local
+            && shards.owned.len() > 1
+            && is_whole
+            && !step.is_replay
+            && destinations.budget.get_pressure() == Pressure::None;
+        expanded += match uses_frontiers {
+            true => {
+                let chunks = cells.into_iter().flat_map(|(_, chunks)| chunks);
+                expand_frontiers(round, frontiers, chunks.collect(), step)?
+            }
+            false => expand_chunks(round, input, cells, (step, is_last), numbers)?,
+        };
+        listed_entry_count += entry_count;
+        growth.record_interval(destinations.space, previous_bytes, entry_count);
+        if !is_last {
+            growth.bound_dictionaries(round, level)?;
         }
-        false => expand_chunks(round, input, cells, step, numbers)?,
-    };
+        expansion_time += start.elapsed();
+    }
     Ok(LevelReport {
         listed_entry_count,
-        expansion_micros: start.elapsed().as_micros() as u64,
+        expansion_micros: expansion_time.as_micros() as u64,
         ..create_report(round, inserted, expanded)
     })
 }
@@ -369,15 +364,16 @@ fn insert_early_batches<S: StateSpace>(
 }
 
 /// Expands the chunks of `cells`, except those that thieves take meanwhile. Returns their count and checksum.
+/// Only the interval that `ends_piece` offers chunks to them.
 fn expand_chunks<S: StateSpace>(
     round: &mut Round<S>,
     input: RoundInput,
     cells: Vec<(usize, Vec<ChunkSlice>)>,
-    step: LevelStep,
+    (step, ends_piece): (LevelStep, bool),
     numbers: &mut LevelNumbers,
 ) -> RoundResult<CountChecksum> {
     let (destinations, space, queue) = (round.destinations, round.destinations.space, input.chunks);
-    let mut expanded = CountChecksum::default();
+    let (mut expanded, is_stealing) = (CountChecksum::default(), step.is_stealing && ends_piece);
     // A sole shard keeps a level in order until it is cut into pieces.
     let needs_ordering = (space.get_compiled().get_description().key_word_count).is_some()
         && (destinations.shards.map.shards.len() > 1 || !step.is_whole());
@@ -386,7 +382,7 @@ fn expand_chunks<S: StateSpace>(
         let run_task = |state: &mut ThreadState<S>, entries: &mut [u64], remaining_count| {
             insert_early_batches(state, input, destinations)?;
             numbers.number_entries(space, entries)?;
-            if !step.is_stealing || !queue.needs_chunk(remaining_count) {
+            if !is_stealing || !queue.needs_chunk(remaining_count) {
                 return expand_entries(state, entries, step, destinations);
             }
             let (context, channel) = (&mut state.context, Channel::Successors(step.level));
@@ -415,7 +411,7 @@ fn expand_chunks<S: StateSpace>(
             })?;
         }
     }
-    if step.is_stealing {
+    if is_stealing {
         queue.mark_complete();
         expanded += (round.threads).run_until_idle(usize::MAX, destinations, |state| {
             let chunk = queue.pop_chunk()?;

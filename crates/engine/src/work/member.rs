@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use fleetcheck_liveness::Operation;
 
+use super::dictionary_bound::{DictionaryGrowth, compute_max_dictionary_bytes};
 use super::executor::{Executor, RoundInput};
 use super::level;
 use super::liveness::{self, LivenessGraph, RetainedFacts};
@@ -45,6 +46,7 @@ pub struct ShardExecutor<S: StateSpace> {
     liveness_graph: Option<LivenessGraph<S>>,
     liveness_facts: Option<RetainedFacts>,
     ranking: Ranking,
+    dictionary_growth: DictionaryGrowth,
     shared_memory: MemoryAccount,
     effort: Effort,
     /// Of the expansion in the last piece.
@@ -65,6 +67,7 @@ impl<S: StateSpace> ShardExecutor<S> {
             liveness_graph: None,
             liveness_facts: None,
             ranking: Ranking::default(),
+            dictionary_growth: DictionaryGrowth::default(),
             capacity,
             speed_factor: 1.0,
             threads: Threads::new(storage.budget.get_thread_count() as usize),
@@ -185,11 +188,12 @@ impl<S: StateSpace> ShardExecutor<S> {
         };
         let previous_save_time = self.threads.save_time;
         let (effort, mut ranking) = (self.effort, std::mem::take(&mut self.ranking));
+        let mut growth = std::mem::take(&mut self.dictionary_growth);
         let result = self.open_round(Some(input), end, |round| {
-            run_step(round, input, effort, &mut ranking)
+            run_step(round, input, effort, &mut ranking, &mut growth)
         });
         // The ranks outlast an aborted round.
-        self.ranking = ranking;
+        (self.ranking, self.dictionary_growth) = (ranking, growth);
         let mut result = result?;
         if let (RoundStep::Level(step), StepResult::Level(report)) = (step, &mut result) {
             self.measure_load(input, *step, start, report);
@@ -365,7 +369,10 @@ impl<S: StateSpace> ShardExecutor<S> {
     /// Offers the codec of the ledger to the space, unless a shard holds entries of the current one.
     fn adopt_codec(&self, input: RoundInput) {
         let mut shards = self.shards.owned.iter().chain(&self.shards.retired);
+        // The dictionaries of a member with more memory would be cleared all the time.
+        let available_bytes = self.shards.storage.budget.get_available_bytes();
         if let Some(summary) = &input.search.ledger.codec
+            && summary.used_bytes <= compute_max_dictionary_bytes(available_bytes)
             && !shards.any(|shard| shard.states.lock().has_open_entries())
         {
             self.shards.space.adopt_codec(summary);

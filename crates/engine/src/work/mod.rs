@@ -5,6 +5,7 @@ mod audit;
 mod audited_parts;
 mod batch_sizer;
 mod chunk_stream;
+mod dictionary_bound;
 pub mod executor;
 mod frontier;
 mod level;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 
+use super::dictionary_bound::DictionaryGrowth;
 use super::executor::RoundInput;
 use super::owned_shards::OwnedShards;
 use super::ranking::Ranking;
@@ -45,6 +46,7 @@ pub fn run_step<S: StateSpace>(
     input: RoundInput,
     effort: Effort,
     ranking: &mut Ranking,
+    growth: &mut DictionaryGrowth,
 ) -> RoundResult<StepResult> {
     let (destinations, space) = (round.destinations, round.destinations.space);
     let piece = input.search.step.get_piece();
@@ -80,7 +82,7 @@ pub fn run_step<S: StateSpace>(
             if step.is_first {
                 ranking.complete_numbers(round, input, *step)?;
             }
-            let report = level::explore_piece(round, input, *step, &mut ranking.numbers)?;
+            let report = level::explore_piece(round, input, *step, &mut ranking.numbers, growth)?;
             if step.to == WHOLE {
                 *ranking = Ranking::default();
             }

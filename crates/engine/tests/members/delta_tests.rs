@@ -76,6 +76,7 @@ fn a_cold_shard_detects_missing_candidates() {
     for (hook, symptom) in [
         (Hook::OmitEncodedEntry, "a merge has read"),
         (Hook::SkipMergedSection, "a merge has read"),
+        (Hook::SkipBufferedChunk, "but it has buffered"),
         (Hook::OmitSavedDeltas, "the deltas of level"),
     ] {
         for (name, mut problem) in list_problems().into_iter().take(2) {

@@ -9,8 +9,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
+use super::bit_selector::BitSelector;
+use super::order::compress_varying_bits;
 use super::{Column, RankedRows, RowFormat};
-use crate::codec::split_at_words;
 use crate::{create_mask, get_width, run_vectorized};
 
 const COMPRESSION_LEVEL: i32 = 1;
@@ -58,6 +59,13 @@ fn read_word(bytes: &[u8; MAX_WORD_BYTES]) -> (u64, usize) {
     }
 }
 
+/// Reads a word from the start of `bytes`, and removes it.
+fn take_word(bytes: &mut &[u8]) -> Option<u64> {
+    let (word, length) = read_word(bytes.first_chunk()?);
+    *bytes = &bytes[length..];
+    Some(word)
+}
+
 /// Compresses consecutive parts, in one frame for each that is large.
 struct FrameWriter<'a> {
     compressor: &'a mut Compressor<'static>,
@@ -74,6 +82,12 @@ impl FrameWriter<'_> {
             self.uncompressed_length += self.pending.len();
             self.pending.clear();
         }
+    }
+
+    fn push_word(&mut self, word: u64) {
+        let mut bytes = [0; MAX_WORD_BYTES];
+        let length = write_word(word, &mut bytes);
+        self.pending.extend_from_slice(&bytes[..length]);
     }
 
     /// Writes a mask of the byte planes of `words` that are not 0, and those planes.
@@ -93,15 +107,18 @@ impl FrameWriter<'_> {
         }
     }
 
-    /// Writes each word of the values of `column`, after an XOR with the previous value.
+    /// Writes for each word of the values of `column` that of the first value, and the bits in which the others differ from
+    /// it. Those bits of each value follow, after an XOR with the previous value.
     fn write_values(&mut self, column: &Column) {
-        let values = column.view_values();
+        let (values, mut words) = (column.view_values(), Vec::new());
         for index in 0..values.stride {
-            let (words, mut previous) = (values.iterate_column(index), 0);
-            self.write_planes(
-                &Vec::from_iter(words.map(|it| it ^ std::mem::replace(&mut previous, it))),
-                MIN_FRAME_BYTES,
-            );
+            words.clear();
+            words.extend(values.iterate_column(index));
+            self.push_word(words[0]);
+            self.push_word(compress_varying_bits(&mut words).get_mask());
+            let mut previous = words[0];
+            (words.iter_mut()).for_each(|word| *word ^= std::mem::replace(&mut previous, *word));
+            self.write_planes(&words, MIN_FRAME_BYTES);
         }
     }
 
@@ -170,24 +187,32 @@ fn read_column(bytes: &mut &[u8], column: &mut Column, size: u32, row_count: usi
     if !(1..=row_count).contains(&value_count) {
         return None;
     }
-    let mut values = vec![0; value_count * length];
-    for (index, bits) in Vec::from_iter(split_at_words(column.bits.clone()))
-        .into_iter()
-        .rev()
-        .enumerate()
-    {
-        let (mask, mut previous) = (create_mask(bits.len() as u32) << (bits.start % 64), 0);
-        for (value, word) in values
-            .chunks_exact_mut(length)
-            .zip(read_planes(bytes, value_count)?)
-        {
-            previous ^= word;
-            value[index] = previous & mask;
+    let (mut values, mut is_tied) = (vec![0; value_count * length], vec![true; value_count - 1]);
+    let mut is_sorted = true;
+    for (index, mask) in column.iterate_masks().enumerate() {
+        let (first, varying_bits) = (take_word(bytes)? & mask, take_word(bytes)? & mask);
+        let (mut words, mut previous) = (read_planes(bytes, value_count)?, 0);
+        for word in &mut words {
+            previous ^= *word;
+            *word = previous;
         }
+        let selector = BitSelector::new(varying_bits);
+        run_vectorized(
+            #[inline(always)]
+            || {
+                (words.iter_mut()).for_each(|word| *word = first ^ selector.expand_word(*word));
+                for (is_tied, (left, right)) in
+                    is_tied.iter_mut().zip(words.iter().zip(&words[1..]))
+                {
+                    is_sorted &= !*is_tied | (left <= right);
+                    *is_tied &= left == right;
+                }
+            },
+        );
+        (values.chunks_exact_mut(length).zip(words)).for_each(|(value, word)| value[index] = word);
     }
-    let is_sorted = (values.chunks_exact(length)).is_sorted_by(|left, right| left < right);
     column.set_values(values);
-    is_sorted.then_some(())
+    (is_sorted && !is_tied.contains(&true)).then_some(())
 }
 
 /// The compression contexts of one thread, which allocate at their first use.
@@ -278,7 +303,7 @@ impl BlockCodec {
         };
         let (mut columns, [state_length, payload_length]) =
             (format.list_columns(), header.uncompressed_lengths);
-        let max_word_bytes = MAX_WORD_BYTES * (row_count + 1);
+        let max_word_bytes = MAX_WORD_BYTES * (row_count + 3);
         if header.column_sizes.len() != columns.len()
             || state_length > max_word_bytes * (format.word_count + 2 * columns.len())
         {

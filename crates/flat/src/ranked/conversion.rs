@@ -1,22 +1,20 @@
-//! Converts between ranked rows and the keys of a codec. A value is looked up once, not once for each row.
+//! Converts ranked rows to the keys of a codec. A value is looked up once, not once for each row.
 
-use std::borrow::Cow;
 use std::ops::Range;
 
-use super::order::sort_indexes;
-use super::{Column, RankedRows, RowFormat};
+use super::{Column, RankedRows, RowFormat, RowSorter};
 use crate::dictionary::{Dictionary, DictionaryScratch};
-use crate::{Codec, Rows, get_width};
+use crate::{Codec, Rows};
 
 /// The values that are interned together.
 const BATCH_LENGTH: usize = 256;
 
-fn has_columns(codec: &Codec, format: &RowFormat) -> bool {
+pub fn has_columns(codec: &Codec, format: &RowFormat) -> bool {
     (codec.list_dictionaries().map(|(bits, _)| bits)).eq(format.ranked_bits.iter().cloned())
 }
 
 /// Appends the key of each of `states` to `rows`, each followed by the rest of its row.
-fn encode_rows(codec: &Codec, states: Rows<&[u64]>, rows: &mut Vec<u64>) {
+pub fn encode_rows(codec: &Codec, states: Rows<&[u64]>, rows: &mut Vec<u64>) {
     let (word_count, column_count) = (codec.get_word_count(), codec.get_column_count());
     let stride = column_count + states.stride - word_count;
     let (mut hashes, mut scratch) = Default::default();
@@ -53,105 +51,7 @@ fn intern_values(column: &Column, dictionary: &Dictionary) -> Vec<u32> {
     ids
 }
 
-/// Gives `column` the values of `ids` in `dictionary`. Returns a number for each id, and the code of each number.
-fn rank_ids(
-    column: &mut Column,
-    dictionary: &Dictionary,
-    ids: impl ExactSizeIterator<Item = u64>,
-) -> (Vec<u32>, Vec<u32>) {
-    // A hash table of ids and their numbers. Ids are dense and not 0, so those of a small dictionary never collide.
-    let slot_count = (dictionary.get_entry_count() + 1).min(2 * ids.len());
-    let mut slots = vec![(0_u32, 0_u32); slot_count.next_power_of_two()];
-    let (mask, mut distinct_ids) = (slots.len() - 1, Vec::new());
-    let step = (mask as f64 * 0.618) as usize | 1;
-    let numbers = Vec::from_iter(ids.map(|id| {
-        let mut index = id as usize & mask;
-        while slots[index].0 != id as u32 {
-            if slots[index].0 == 0 {
-                slots[index] = (id as u32, distinct_ids.len() as u32);
-                distinct_ids.push(id as u32);
-            } else {
-                index = (index + step) & mask;
-            }
-        }
-        slots[index].1
-    }));
-    let (mut values, mut sorted_values) = (Vec::new(), Vec::new());
-    dictionary.append_reversed_values(&distinct_ids, &mut values);
-    let values = Rows::new(&values[..], column.get_words().len());
-    let mut order = Vec::from_iter(values.words.chunks_exact(values.stride).zip(0..));
-    order.sort_unstable_by(|left, right| left.0.cmp(right.0));
-    let mut codes = vec![0; order.len()];
-    for ((value, number), code) in order.into_iter().zip(0..) {
-        sorted_values.extend_from_slice(value);
-        codes[number as usize] = code;
-    }
-    column.set_values(sorted_values);
-    (numbers, codes)
-}
-
 impl RankedRows {
-    /// Sorts `rows`, which are keys of `codec` followed by payloads. Also returns the former index of each row.
-    pub fn sort_keys(codec: &Codec, rows: Rows<&[u64]>) -> (Self, Vec<u32>) {
-        let format = RowFormat::new(codec, rows.stride - codec.get_column_count());
-        let mut ranked = match has_columns(codec, &format) {
-            true => Self::rank_keys(codec, rows, format),
-            false => Self::rank_states(rows.split_batches(1).map(|it| it.words.into()), format),
-        };
-        let indexes = sort_indexes(&ranked.keys, &ranked.list_key_widths(), false);
-        ranked.select_rows(&indexes);
-        (ranked, indexes)
-    }
-
-    /// Keeps the order of `batches` of states with payloads.
-    fn rank_states<'a>(batches: impl Iterator<Item = Cow<'a, [u64]>>, format: RowFormat) -> Self {
-        let codec = Codec::new(&[], format.word_count).derive_codec(&format.ranked_bits);
-        let (mut rows, payload_length) = (Vec::new(), format.payload_length);
-        for states in batches {
-            let states = Rows::new(&states[..], format.word_count + payload_length);
-            encode_rows(&codec, states, &mut rows);
-        }
-        let rows = Rows::new(&rows[..], codec.get_column_count() + payload_length);
-        Self::rank_keys(&codec, rows, format)
-    }
-
-    /// Keeps the order of `rows`. `codec` has the columns of `format`.
-    fn rank_keys(codec: &Codec, rows: Rows<&[u64]>, format: RowFormat) -> Self {
-        let (mut columns, mut translations) = (format.list_columns(), Vec::new());
-        let iterate_column = |index: usize| {
-            rows.words
-                .chunks_exact(rows.stride)
-                .map(move |row| row[index])
-        };
-        for (column, (index, part)) in columns.iter_mut().zip(codec.parts.iter().enumerate().rev())
-        {
-            let values = iterate_column(index);
-            if part.dictionary.is_none() {
-                column.width = get_width(values.clone().fold(0, |bits, it| bits | it));
-            }
-            translations.push((
-                index,
-                part.dictionary
-                    .as_ref()
-                    .map(|it| rank_ids(column, it, values)),
-            ));
-        }
-        let mut ranked = Self::new(format, columns, rows.get_row_count());
-        for (column, (index, translation)) in ranked.columns.iter().zip(translations) {
-            match translation {
-                None => column.insert_codes(&mut ranked.keys, 0, iterate_column(index)),
-                Some((numbers, codes)) => {
-                    let codes = numbers.iter().map(|&number| codes[number as usize].into());
-                    column.insert_codes(&mut ranked.keys, 0, codes);
-                }
-            }
-        }
-        for (words, index) in ranked.payloads.iter_mut().zip(codec.get_column_count()..) {
-            words.extend(iterate_column(index));
-        }
-        ranked
-    }
-
     /// Writes the payload of each row in `range` to the end of a row of `rows`.
     fn write_payloads(&self, range: Range<usize>, rows: Rows<&mut [u64]>) {
         for (words, index) in self
@@ -171,13 +71,13 @@ impl RankedRows {
     }
 
     /// Iterates over batches of states, each followed by `payload_length` words that end in its payload.
-    fn iterate_states(&self, payload_length: usize) -> impl Iterator<Item = Cow<'_, [u64]>> {
+    fn iterate_states(&self, payload_length: usize) -> impl Iterator<Item = Vec<u64>> {
         let stride = self.format.word_count + payload_length;
         self.iterate_batch_ranges().map(move |range| {
             let mut states = vec![0; range.len() * stride];
             self.write_states(range.clone(), Rows::new(&mut states, stride));
             self.write_payloads(range, Rows::new(&mut states, stride));
-            states.into()
+            states
         })
     }
 
@@ -207,7 +107,10 @@ impl RankedRows {
             payload_length,
             ..format.clone()
         };
-        Self::rank_states(self.iterate_states(payload_length), format)
+        let codec = Codec::new(&[], format.word_count);
+        let mut sorter = RowSorter::with_format(&codec, format, self.get_row_count());
+        (self.iterate_states(payload_length)).for_each(|states| sorter.append_rows(&states));
+        sorter.into_ranked_rows()
     }
 
     /// Appends to `rows` the key in `codec` of each row, followed by `payload_length` words. These are its

@@ -2,10 +2,14 @@
 
 use std::collections::VecDeque;
 use std::iter::Peekable;
+use std::ops::Range;
 
-use super::order::{compare_keys, gallop, sort_indexes};
+use fleetcheck_model::iterate_bits;
+use wide::u8x16;
+
+use super::order::{SortOrder, compare_keys, gallop, rank_values, sort_rows};
 use super::{Column, RankedRows, RowFormat, Slice};
-use crate::{create_mask, get_width};
+use crate::{Rows, create_mask, get_width};
 
 /// The translation of a value that the other rows lack.
 const ABSENT: u32 = u32::MAX;
@@ -38,45 +42,40 @@ pub trait SortedBlock {
 /// Returns the codes of the ranked column `index` that `slice` has, ascending.
 fn list_used_codes(index: usize, slice: Slice) -> Vec<u32> {
     let column = &slice.0.columns[index];
-    let mut is_used = vec![false; column.get_value_count()];
-    (column.iterate_codes(slice)).for_each(|code| is_used[code as usize] = true);
-    let (mut codes, mut count) = (vec![0; is_used.len()], 0);
-    for (code, is_used) in (0..).zip(is_used) {
-        codes[count] = code;
-        count += usize::from(is_used);
+    let mut is_used = vec![0_u8; column.get_value_count().next_multiple_of(64)];
+    (column.iterate_codes(slice)).for_each(|code| is_used[code as usize] = u8::MAX);
+    let mut codes = Vec::new();
+    for (flags, start) in is_used.as_chunks::<64>().0.iter().zip((0..).step_by(64)) {
+        let lanes = flags.as_chunks().0.iter();
+        let mask = lanes.rfold(0, |mask, &it| {
+            mask << 16 | u64::from(u8x16::from_array(it).to_bitmask())
+        });
+        codes.extend(iterate_bits(mask).map(|bit| start + bit as u32));
     }
-    codes.truncate(count);
     codes
 }
 
 /// Gives `column`, which has `index`, the values that `slices` use. Returns for each slice the new code by its old one.
 fn unite_values(column: &mut Column, index: usize, slices: &[Slice]) -> Vec<Vec<u32>> {
-    let (mut translations, mut used) = (Vec::new(), Vec::new());
-    for (slice, slice_index) in slices.iter().zip(0_u32..) {
-        let (source, codes) = (
-            &slice.0.columns[index],
-            list_used_codes(index, slice.clone()),
-        );
-        used.extend(
-            (codes.iter()).map(|&code| (source.get_value(code as usize), slice_index, code)),
-        );
-        translations.push(vec![ABSENT; source.get_value_count()]);
+    let used_codes = Vec::from_iter(slices.iter().map(|it| list_used_codes(index, it.clone())));
+    let used_count = used_codes.iter().map(Vec::len).sum::<usize>();
+    let length = column.get_words().len();
+    let mut values = Vec::with_capacity(used_count * length);
+    for ((rows, _), codes) in slices.iter().zip(&used_codes) {
+        (rows.columns[index].view_values()).gather_rows(codes, &mut values);
     }
-    if slices.len() > 1 {
-        // A stable sort merges the ascending values of the slices.
-        used.sort_by_key(|&(value, ..)| value);
-    }
-    let mut values = Vec::with_capacity(used.len() * column.get_words().len());
-    let groups = used.chunk_by(|left, right| left.1 != right.1 && left.0.iter().eq(right.0));
-    for (equal, new_code) in groups.zip(0..) {
-        values.extend_from_slice(equal[0].0);
-        for &(_, slice_index, code) in equal {
-            translations[slice_index as usize][code as usize] = new_code;
-        }
-    }
-    values.shrink_to_fit();
+    let (values, new_codes) = match slices.len() {
+        1 => (values, Vec::from_iter(0..used_count as u32)),
+        _ => rank_values(Rows::new(&values, length), true),
+    };
     column.set_values(values);
-    translations
+    let mut new_codes = new_codes.into_iter();
+    Vec::from_iter(slices.iter().zip(used_codes).map(|((rows, _), codes)| {
+        let mut translation = vec![0; rows.columns[index].get_value_count()];
+        (codes.into_iter().zip(&mut new_codes))
+            .for_each(|(old, new)| translation[old as usize] = new);
+        translation
+    }))
 }
 
 /// Returns the keys that the rows of `slice` would have in `target`, and whether each has a value that `target` lacks.
@@ -166,18 +165,24 @@ impl RankedRows {
         result
     }
 
-    /// Sorts the rows, which are a few ascending runs. Of equal states it keeps the row whose last `rank_length` words are least.
-    fn remove_duplicates(&mut self, rank_length: usize) {
-        let mut indexes = sort_indexes(&self.keys, &self.list_key_widths(), true);
-        let mut is_repeated = vec![true; indexes.len()];
-        is_repeated[0] = false;
-        for words in &self.keys {
-            for (is_repeated, pair) in is_repeated[1..].iter_mut().zip(indexes.windows(2)) {
-                *is_repeated &= words[pair[0] as usize] == words[pair[1] as usize];
-            }
+    /// Returns the rows in `range`, with only their values.
+    pub fn into_range(self, range: Range<usize>) -> Self {
+        match range.len() == self.get_row_count() {
+            true => self,
+            false => Self::concatenate(&[(&self, range)], &self.format),
         }
+    }
+
+    /// Sorts the rows, and of equal states keeps the row whose last `rank_length` words are least. Returns
+    /// [`SortOrder::is_repeated`] of all rows. See [`sort_rows`] for `has_runs`.
+    pub(super) fn remove_duplicates(&mut self, rank_length: usize, has_runs: bool) -> Vec<bool> {
+        let (widths, row_count) = (self.list_key_widths(), self.get_row_count());
+        let SortOrder {
+            mut indexes,
+            is_repeated,
+        } = sort_rows(&self.keys, &widths, row_count, has_runs);
         let (ranks, mut count) = (&self.payloads[self.payloads.len() - rank_length..], 0);
-        for (position, is_repeated) in is_repeated.into_iter().enumerate() {
+        for (position, &is_repeated) in is_repeated.iter().enumerate() {
             let index = indexes[position];
             if rank_length > 0
                 && is_repeated
@@ -193,6 +198,7 @@ impl RankedRows {
             count += usize::from(!is_repeated);
         }
         self.select_rows(&indexes[..count]);
+        is_repeated
     }
 
     /// Sets the flag in `is_excluded` of each row from `start` on whose state `slice` has too. Returns the first row
@@ -209,7 +215,7 @@ impl RankedRows {
 
     /// Returns the first index from `start` on whose state exceeds `bound`, which is reversed.
     fn find_first_above(&self, start: usize, bound: &[u64]) -> usize {
-        let is_before = |index| self.get_reversed_state(index)[..] <= *bound;
+        let is_before = |index| self.compare_state(index, bound).is_le();
         match is_before(self.get_row_count() - 1) {
             true => self.get_row_count(),
             false => gallop(start, self.get_row_count(), is_before),
@@ -266,14 +272,12 @@ impl<I: Iterator<Item: SortedBlock<Error = E>>, E> Input<I> {
             && let Some(BlockBounds([first, last])) =
                 self.remaining.peek().and_then(|it| it.get_bounds())
         {
-            let compare_row =
-                |index, bound: &[u64]| window.get_reversed_state(index)[..bound.len()].cmp(bound);
             start = gallop(start, window.get_row_count(), |it| {
-                compare_row(it, first).is_lt()
+                window.compare_state(it, first).is_lt()
             });
             if start == window.get_row_count() {
                 return false;
-            } else if compare_row(start, last).is_le() {
+            } else if window.compare_state(start, last).is_le() {
                 break;
             }
             self.remaining.next();
@@ -364,7 +368,7 @@ impl<I: Iterator<Item: SortedBlock<Error = E>>, E> Merger<I> {
         match row_counts.iter().filter(|&&count| count > 0).count() {
             0 => return Ok(None),
             1 => {}
-            _ => window.remove_duplicates(self.rank_length),
+            _ => _ = window.remove_duplicates(self.rank_length, true),
         }
         (self.included.iter_mut().zip(row_counts)).for_each(|(input, it)| input.skip_rows(it));
         if !self.excluded.is_empty() {

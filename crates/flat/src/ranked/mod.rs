@@ -4,17 +4,21 @@
 //! *raw*, or has the sorted list of its values, and then the *code* of a value is its rank in that list. So the codes,
 //! packed into a *key* of one or two words, order the rows as their states do, wherever the cuts are.
 
+mod bit_selector;
 mod block;
 mod conversion;
 mod merge;
 mod order;
+mod sorter;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 pub use block::BlockCodec;
 pub use merge::{BlockBounds, Merger, SortedBlock};
+pub use sorter::RowSorter;
 
 use crate::codec::split_at_words;
 use crate::hash::{add_linear_hashes, compute_linear_hash, create_word_keys, scramble_linear_hash};
@@ -39,11 +43,16 @@ impl RowFormat {
         Self {
             word_count,
             payload_length,
-            ranked_bits: match codec.is_identity() && word_count > MAX_RAW_WORD_COUNT {
+            ranked_bits: match Self::ranks_each_word(codec) {
                 true => split_at_words(0..64 * word_count).collect(),
                 false => codec.list_dictionaries().map(|(bits, _)| bits).collect(),
             },
         }
+    }
+
+    /// Whether the format of `codec` has ranked columns although `codec` has no dictionary.
+    pub fn ranks_each_word(codec: &Codec) -> bool {
+        codec.get_word_count() > MAX_RAW_WORD_COUNT && codec.is_identity()
     }
 
     /// Lists the columns without values, from the most significant.
@@ -88,6 +97,15 @@ impl Column {
     /// Returns the indexes of the words of a state that hold the column.
     fn get_words(&self) -> Range<usize> {
         self.bits.start / 64..self.bits.end.div_ceil(64)
+    }
+
+    /// Iterates over the bits of the column in each word of a value.
+    fn iterate_masks(&self) -> impl Iterator<Item = u64> + use<> {
+        let Range { start, end } = self.bits;
+        self.get_words().rev().map(move |word| {
+            let count_below = |bit: usize| bit.saturating_sub(64 * word).min(64) as u32;
+            create_mask(count_below(end)) & !create_mask(count_below(start))
+        })
     }
 
     fn view_values(&self) -> Rows<&[u64]> {
@@ -176,6 +194,11 @@ impl RankedRows {
         self.keys[0].len()
     }
 
+    /// Returns the memory of the values of all ranked columns.
+    pub fn count_value_bytes(&self) -> usize {
+        self.columns.iter().map(|it| size_of_val(&*it.values)).sum()
+    }
+
     /// Returns what [`Codec::hash_keys`] gives for the states of the rows.
     pub fn hash_states(&self) -> Vec<u64> {
         let word_keys = create_word_keys(self.format.word_count);
@@ -244,6 +267,27 @@ impl RankedRows {
                 (state[words.clone()].iter_mut().zip(values)).for_each(|(word, it)| *word |= it);
             }
         }
+    }
+
+    /// Compares the state of the row `index` with `bound`, which has the leading words of a reversed state.
+    fn compare_state(&self, index: usize, bound: &[u64]) -> Ordering {
+        for column in &self.columns {
+            let code = self.keys[column.word][index] >> column.shift & create_mask(column.width);
+            let raw_value = [code << (column.bits.start % 64)];
+            let value = match column.is_ranked {
+                true => column.get_value(code as usize),
+                false => &raw_value,
+            };
+            let bounds = bound
+                .iter()
+                .skip(self.format.word_count - column.get_words().end);
+            for ((word, bound), mask) in value.iter().zip(bounds).zip(column.iterate_masks()) {
+                if *word != bound & mask {
+                    return word.cmp(&(bound & mask));
+                }
+            }
+        }
+        Ordering::Equal
     }
 
     /// Returns the words of the state of the row `index`, from the last to the first.

@@ -55,6 +55,22 @@ fn create_rows(domains: &[Vec<u64>], payload_length: usize, random: &mut Rng) ->
     (0..row_count).map(create_row).collect()
 }
 
+/// Returns the key in `codec` and the payload of each of `rows`, in `stride` words.
+fn encode_keys(rows: &[&Vec<u64>], codec: &Codec, stride: usize) -> Vec<u64> {
+    let mut keys = Vec::new();
+    for row in rows {
+        let mut key = vec![0; stride];
+        let (state, target) = (
+            Rows::new(&row[..], row.len()),
+            Rows::new(&mut key[..], stride),
+        );
+        codec.encode_states(state, target, &mut Vec::new(), &mut Default::default());
+        key[codec.get_column_count()..].copy_from_slice(&row[codec.get_word_count()..]);
+        keys.extend(key);
+    }
+    keys
+}
+
 /// Sorts `reference` from a random order, in a random codec, and returns blocks with their row counts.
 fn encode_blocks(
     reference: &Reference,
@@ -66,17 +82,8 @@ fn encode_blocks(
         Vec::from_iter(reference.values()),
     );
     random.shuffle(&mut rows);
-    let (stride, mut keys) = (codec.get_column_count() + format.payload_length, Vec::new());
-    for row in &rows {
-        let mut key = vec![0; stride];
-        let (state, target) = (
-            Rows::new(&row[..], row.len()),
-            Rows::new(&mut key[..], stride),
-        );
-        codec.encode_states(state, target, &mut Vec::new(), &mut Default::default());
-        key[codec.get_column_count()..].copy_from_slice(&row[format.word_count..]);
-        keys.extend(key);
-    }
+    let stride = codec.get_column_count() + format.payload_length;
+    let keys = encode_keys(&rows, &codec, stride);
     let (ranked, indexes) = RankedRows::sort_keys(&codec, Rows::new(&keys, stride));
     assert!((indexes.iter().map(|&it| rows[it as usize])).eq(reference.values()));
     let (mut sorted_keys, mut expected_keys) = (Vec::new(), Vec::new());
@@ -212,6 +219,59 @@ fn compare_random_merges() {
     }
     assert!(replaced_count > 1000 && excluded_count > 1000 && window_count > 1000);
     assert!(block_count.get() > decoded_count.get() + 1000);
+}
+
+#[test]
+fn a_sort_of_batches_counts_the_copies_of_each_state_and_keeps_the_least() {
+    let (mut replaced_count, mut long_key_count) = (0, 0);
+    for seed in 0..1000 {
+        let random = &mut Rng::with_seed(seed);
+        let (word_count, payload_length) = (
+            1 + (random.usize(..12) >> random.u8(..3)),
+            random.usize(..3),
+        );
+        let (codec, domains) = (
+            create_codec(word_count, random),
+            create_domains(word_count, random),
+        );
+        let mut rows = Vec::from_iter(create_rows(&domains, payload_length, random).into_values());
+        for _ in 0..random.usize(..=2 * rows.len()) {
+            let mut copy = rows[random.usize(..rows.len())].clone();
+            copy[word_count..].fill_with(|| random.u64(..3));
+            rows.push(copy);
+        }
+        random.shuffle(&mut rows);
+        let mut expected = BTreeMap::new();
+        for row in &rows {
+            let state = Vec::from_iter(row[..word_count].iter().rev());
+            let (least, copy_count) = expected.entry(state).or_insert((row, 0));
+            replaced_count += usize::from(row < *least);
+            (*least, *copy_count) = (row.min(*least), *copy_count + 1);
+        }
+        let (mut sorter, stride) = (
+            RowSorter::new(&codec, payload_length, 0),
+            codec.get_column_count() + payload_length,
+        );
+        for batch in Vec::from_iter(&rows).chunks(random.usize(1..300)) {
+            sorter.append_rows(&encode_keys(batch, &codec, stride));
+        }
+        let ((sorted, copy_counts), mut actual) =
+            (sorter.sort_distinct_rows(payload_length), Vec::new());
+        append_states(
+            &sorted,
+            &RowFormat::new(&codec, payload_length),
+            &mut actual,
+        );
+        long_key_count += usize::from(sorted.keys.len() > 2);
+        let actual = actual.chunks(word_count + payload_length).zip(copy_counts);
+        let expected = expected.into_values().map(|(row, count)| (&row[..], count));
+        assert_eq!(
+            Vec::from_iter(actual),
+            Vec::from_iter(expected),
+            "seed {seed}"
+        );
+    }
+    assert!(replaced_count > 1000 && long_key_count > 20);
 }
 
 #[test]

@@ -280,3 +280,20 @@ fn an_html_report_needs_little_more_memory_than_its_trace() {
     assert!(child.wait().unwrap().success());
     assert!(peak_bytes < 210 << 20, "peak_bytes is {peak_bytes}");
 }
+
+/// One dictionary of whole states is the cheapest codec in memory, but gains an entry for every state.
+#[test]
+fn incompressible_states_spill() {
+    let sandbox = Sandbox::new(
+        "var value: 0 .. 300006; words: array [1 .. 25] of 0 .. 4611686018427387903;
+         procedure set_value(next: 0 .. 300006); begin
+           value := next;
+           for i := 1 to 25 do words[i] := (next + i) * 48271 % 2147483647 * 2147483647; end;
+         end;
+         startstate set_value(1); end;
+         rule set_value((value + 1) % 300007); end;
+         ruleset offset: 1 .. 2 do rule set_value((value * 733 + offset) % 300007); end; end;",
+    );
+    let result = sandbox.check_model("--space flat --threads 2 --memory-limit 128MiB", 0);
+    assert_eq!(result["states"], 300_007);
+}

@@ -62,3 +62,28 @@ fn stopped_local_cluster_does_not_conflict_with_another_spelling_of_a_path() {
     stop_at_step(&sandbox, command, "inventory", 0);
     sandbox.run_command(&format!("{command} --config ./Late.cfg"), 0);
 }
+
+/// A dictionary of `padding` has 2^17 values of 200 bytes, and one level adds a fifth of them.
+fn create_padded_sandbox() -> Sandbox {
+    Sandbox::new(
+        "var value: 0 .. 131071; padding: array [0 .. 23] of 0 .. 1099511627688; flags: array [0 .. 3] of boolean;
+         procedure set_value(next: 0 .. 131071); begin
+           value := next;
+           for i := 0 to 23 do padding[i] := (next + 1) * (i + 7) * 100003; end;
+         end;
+         startstate set_value(0); clear flags; end;
+         ruleset bit: 0 .. 16 do rule value / (1 << bit) % 2 = 0 ==> set_value(value + (1 << bit)); end; end;
+         ruleset i: 0 .. 3 do rule flags[i] := !flags[i]; end; end;",
+    )
+}
+
+#[test]
+fn a_run_resumes_in_less_memory_than_its_dictionaries_and_blocks_were_chosen_for() {
+    let sandbox = create_padded_sandbox();
+    let command = "check model.m --space flat --threads 2 --json --memory-limit";
+    stop_at_step(&sandbox, &format!("{command} 2GiB"), "exploring", 11);
+    let result = sandbox
+        .run_command(&format!("{command} 96MiB"), 0)
+        .parse_json();
+    assert_eq!(result["states"], 1 << 21);
+}

@@ -150,8 +150,8 @@ impl Codecs {
             .compute_bytes(available_bytes)
             .checked_sub(self.get_used_bytes() as u64)
         else {
-            *chooser = None;
-            return self.set_version(next_index, current.derive_codec(&[]));
+            drop(chooser);
+            return self.stop_compressing();
         };
         let state_count = sample.estimate_state_count();
         // A dictionary that outgrows its estimate is replaced while there is room for another.
@@ -167,6 +167,15 @@ impl Codecs {
                 tracing::debug!(state_count, free_bytes, previous = ?entry_counts, dictionaries = ?Vec::from_iter(codec.list_dictionaries()), "chose a codec");
                 self.set_version(next_index, codec);
             }
+        }
+    }
+
+    /// Changes to a codec without dictionaries, and chooses no other. The last version is reserved for that.
+    pub fn stop_compressing(&self) {
+        let (mut chooser, current) = (self.chooser.lock(), self.get_current());
+        *chooser = None;
+        if !current.is_identity() {
+            self.set_version(self.get_current_index() + 1, current.derive_codec(&[]));
         }
     }
 

@@ -15,7 +15,7 @@ use crate::space::{KeyForm, StateSpace};
 use crate::store::block::Section;
 use crate::store::encoding::decode_entries;
 use crate::store::memory::Pressure;
-use crate::store::merge::{SectionMerger, SectionWriter};
+use crate::store::merge::{MIN_INCLUDED_COUNT, SectionMerger, SectionWriter};
 
 /// Inserting a state into a visited set costs as much as scanning it this many times.
 const SCANS_PER_INSERTION: u64 = 8;
@@ -33,12 +33,19 @@ fn get_key_form(space: &impl StateSpace) -> KeyForm<'_> {
 impl<S: StateSpace> Shard<S> {
     pub(super) fn count_candidates(&self) -> u64 {
         let encoded_count: u64 = self.candidates.iter().map(|it| it.count_rows()).sum();
-        encoded_count + self.count_open_entries()
+        encoded_count + self.buffer.get_entry_count() + self.count_open_entries()
     }
 
     pub(super) fn estimate_merge_bytes(&self) -> u64 {
         let row_count = self.history.get_entry_count() + self.count_candidates();
-        (MERGE_BYTES_PER_ROW * row_count).min(self.storage.budget.get_merge_bytes())
+        let sections = self.history.iterate_sections(self.summaries.covered_count);
+        let block_lengths = sections
+            .chain(&self.candidates)
+            .map(|it| it.get_max_block_length());
+        let min_row_count = (MIN_INCLUDED_COUNT * block_lengths.max().unwrap_or(0)) as u64;
+        let max_bytes =
+            (self.storage.budget.get_merge_bytes()).max(MERGE_BYTES_PER_ROW * min_row_count);
+        (MERGE_BYTES_PER_ROW * row_count).min(max_bytes)
     }
 
     /// Returns the cost of closing the level of a cold shard, in scanned rows.
@@ -57,7 +64,11 @@ impl<S: StateSpace> Shard<S> {
         let open_count = self.count_candidates();
 
         match (self.space).estimate_table_bytes(closed_count + open_count, open_count) {
-            Some(bytes) if !self.uses_archive() => {
+            Some(mut bytes) if !self.uses_archive() => {
+                if budget.has_cleared_dictionaries() {
+                    let word_count = self.space.get_compiled().get_description().word_count;
+                    bytes += (closed_count + open_count) * 8 * word_count as u64;
+                }
                 let max_bytes =
                     memory_shares::HISTORY_SPILLING.compute_bytes(budget.get_spill_threshold());
                 budget.get_pressure() == Pressure::None

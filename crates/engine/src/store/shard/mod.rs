@@ -1,9 +1,10 @@
 //! A shard's states: its history, the candidates of its open level, and the visited set that speeds up both.
 //!
 //! The visited set of a *warm* shard has all closed levels and all candidates, so an insertion detects a duplicate at
-//! once. That of a *cold* shard has only the latest candidates. The earlier ones are sorted sections, and closing the
-//! level merges them and subtracts the closed levels. See `journal/design/sorted-runs.md`.
+//! once. A *cold* shard keeps only the latest candidates in memory, flat successors in a buffer. The earlier ones are
+//! sorted sections, and closing the level merges them and subtracts the closed levels. See `journal/design/sorted-runs.md`.
 
+mod buffer;
 mod cold;
 mod loading;
 mod saving;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 
 use fleetcheck_flat::RowTally;
 
+use self::buffer::SuccessorBuffer;
 use self::loading::Loader;
 use super::Storage;
 use super::archive::Archive;
@@ -46,10 +48,12 @@ pub struct Shard<S: StateSpace> {
     is_warm: bool,
     /// The entries of `table` that are not in its open level.
     closed_table_count: u64,
-    /// Whether an entry was inserted into the open level of `table`.
+    /// Empty while the shard is warm.
+    buffer: SuccessorBuffer,
+    /// Whether an entry was inserted into the open level of `table`, or into `buffer`.
     has_open_entries: bool,
     inserted_count: u64,
-    /// With the unsaved entries of `table`, these are all candidates of the open level.
+    /// With `buffer` and the unsaved entries of `table`, these are all candidates of the open level.
     candidates: Vec<Arc<Section>>,
     /// What `candidates` must hold. Each delta records it, so it passes to the next owner.
     candidate_tally: CountChecksum,
@@ -83,6 +87,7 @@ impl<S: StateSpace> Shard<S> {
             table: space.create_table(),
             is_warm: true,
             closed_table_count: 0,
+            buffer: SuccessorBuffer::default(),
             has_open_entries: false,
             inserted_count: 0,
             candidates: Vec::new(),
@@ -135,9 +140,10 @@ impl<S: StateSpace> Shard<S> {
         std::mem::take(&mut self.unsaved_tally)
     }
 
-    /// Forgets the encoded candidates and the tallies of the open level.
+    /// Forgets the buffered and the encoded candidates, and the tallies of the open level.
     fn clear_candidates(&mut self) {
         (
+            self.buffer,
             self.candidates,
             self.candidate_tally,
             self.saved_candidate_count,
@@ -149,16 +155,26 @@ impl<S: StateSpace> Shard<S> {
     fn reset_table(&mut self) {
         self.unsaved_tally = self.take_unsaved_tally();
         self.table = self.space.create_table();
-        (self.closed_table_count, self.has_open_entries) = (0, false);
-        self.is_warm = self.history.get_entry_count() == 0 && self.candidates.is_empty();
+        (self.closed_table_count, self.has_open_entries) = (0, !self.buffer.is_empty());
+        self.is_warm = self.history.get_entry_count() == 0 && !self.has_candidates_outside_table();
         (self.archive, self.loader) = (None, None);
         self.account_memory();
     }
 
+    fn has_candidates_outside_table(&self) -> bool {
+        !(self.candidates.is_empty() && self.buffer.is_empty())
+    }
+
+    /// Returns the bytes that a flush frees.
+    fn count_unflushed_bytes(&self) -> usize {
+        self.space.get_table_bytes(&self.table) + self.buffer.get_byte_count()
+    }
+
     fn account_memory(&mut self) {
         let archive_bytes = self.archive.as_ref().map_or(0, Archive::get_byte_count);
-        let tables = (self.loader.iter().map(|it| &it.table)).chain([&self.table]);
-        let table_bytes: usize = tables.map(|it| self.space.get_table_bytes(it)).sum();
+        let loader_bytes =
+            (self.loader.as_ref()).map_or(0, |it| self.space.get_table_bytes(&it.table));
+        let table_bytes = self.count_unflushed_bytes() + loader_bytes;
         (self.memory).set_bytes(table_bytes + archive_bytes + self.history.get_byte_count());
     }
 
@@ -198,6 +214,13 @@ impl<S: StateSpace> Shard<S> {
         entry_count * (8 * self.space.get_entry_length() as u64 + SORTING_BYTES)
     }
 
+    /// Returns the memory that [`Self::encode_candidates`] takes.
+    fn estimate_delta_sorting_bytes(&self) -> u64 {
+        (self.estimate_sorting_bytes(self.count_open_entries()))
+            .max(self.buffer.estimate_sorting_bytes(&*self.space))
+    }
+
+    /// Counts those of the visited set.
     fn count_open_entries(&self) -> u64 {
         (self.space.count_table_entries(&self.table)).saturating_sub(self.closed_table_count)
     }
@@ -208,10 +231,14 @@ impl<S: StateSpace> Shard<S> {
             &self.storage.budget,
             self.space.get_table_bytes(&self.table),
         );
-        let bytes = self.estimate_sorting_bytes(self.count_open_entries());
+        let bytes = self.estimate_delta_sorting_bytes();
         match self.is_warm {
             true => budget.reserve_workspace(bytes.max(WORKSPACE_FACTOR * table_bytes as u64)),
-            false => budget.reserve_exact_workspace(bytes.max(self.estimate_merge_bytes())),
+            // The sets of a cold shard are loaded into its visited set.
+            false if !S::CAN_SPILL_PACKED => {
+                budget.reserve_exact_workspace(bytes.max(self.estimate_merge_bytes()))
+            }
+            false => budget.reserve_merge_workspace(bytes.max(self.estimate_merge_bytes())),
         }
     }
 
@@ -224,15 +251,27 @@ impl<S: StateSpace> Shard<S> {
     ) -> RoundResult {
         while let Some(entries) = inbox.pop_buffer(&*self.space, context, channel)? {
             self.space.get_compiled().check_abort()?;
-            self.insert_entries(context, &entries)?;
+            self.admit_entries(context, &entries)?;
+            self.insert_into_table(context, &entries)?;
         }
         Ok(())
     }
 
-    /// Adds `entries` to the candidates of the open level.
+    /// Adds the successors `entries` to the candidates of the open level.
     pub fn insert_entries(&mut self, context: &mut S::Context, entries: &[u64]) -> RoundResult {
+        self.admit_entries(context, entries)?;
+        if self.is_warm || self.uses_archive() || self.space.get_key_form().is_none() {
+            return self.insert_into_table(context, entries);
+        }
+        self.buffer.append_entries((&*self.space, context), entries);
+        self.account_memory();
+        Ok(())
+    }
+
+    /// Makes room for `entries`, and counts them as inserted.
+    fn admit_entries(&mut self, context: &mut S::Context, entries: &[u64]) -> RoundResult {
         if self.is_table_too_large()? {
-            let bytes = self.estimate_sorting_bytes(self.count_open_entries());
+            let bytes = self.estimate_delta_sorting_bytes();
             let _workspace = self.storage.budget.reserve_exact_workspace(bytes);
             self.storage.budget.record_flushed_table();
             self.flush_table(context)?;
@@ -240,6 +279,10 @@ impl<S: StateSpace> Shard<S> {
         (self.loader).take_if(|_| self.storage.budget.get_pressure() != Pressure::None);
         self.inserted_count += (entries.len() / self.space.get_entry_length()) as u64;
         self.has_open_entries = true;
+        Ok(())
+    }
+
+    fn insert_into_table(&mut self, context: &mut S::Context, entries: &[u64]) -> RoundResult {
         let space = &*self.space;
         let new_entries = match &mut self.archive {
             Some(archive) => archive.select_new_entries((space, context), entries)?,
@@ -279,7 +322,7 @@ impl<S: StateSpace> Shard<S> {
         if !is_disjoint || self.uses_archive() {
             self.warm_if_profitable(context)?;
         }
-        let closed = match self.is_warm || is_disjoint && self.candidates.is_empty() {
+        let closed = match self.is_warm || is_disjoint && !self.has_candidates_outside_table() {
             _ if !self.has_open_entries && self.candidates.is_empty() => {
                 self.check_unsaved_entries(&[])?;
                 Default::default()
@@ -290,6 +333,10 @@ impl<S: StateSpace> Shard<S> {
                 Vec::new(),
             ),
         };
+        ensure!(
+            self.buffer.is_empty(),
+            "a shard has closed level {level} without its buffered successors"
+        );
         self.clear_candidates();
         self.level_count = level + 1;
         // A level of committed candidates needs no further check.

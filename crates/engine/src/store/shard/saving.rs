@@ -6,14 +6,18 @@ use fleetcheck_flat::{RowTally, Rows};
 use fleetcheck_model::memory_shares;
 
 use super::Shard;
+use super::buffer::SuccessorBuffer;
 use crate::error::{RoundResult, ensure};
 use crate::search::position::Position;
 use crate::space::StateSpace;
+use crate::space::flat::checksum_hashes;
 use crate::store::archive::{Archive, MIN_ARCHIVED_LEVEL};
 use crate::store::block::Section;
 use crate::store::chain::RunKind;
 use crate::store::directory::Importance;
-use crate::store::encoding::{encode_blocks, get_block_length, get_delta_block_length};
+use crate::store::encoding::{
+    encode_blocks, encode_ranked_rows, get_block_length, get_delta_block_length,
+};
 use crate::store::memory::{Pressure, Workspace, describe_write_error};
 use crate::store::summaries::Summaries;
 use crate::{CountChecksum, Hook};
@@ -27,8 +31,9 @@ const MIN_ARCHIVED_BYTES: usize = 16 << 10;
 impl<S: StateSpace> Shard<S> {
     /// Waits until there is memory to sort the resident levels or the candidates.
     pub(super) fn reserve_encoding_workspace(&self) -> Option<Workspace> {
-        let entry_count = (self.history.count_unencoded_entries()).max(self.count_open_entries());
-        (self.storage.budget).reserve_workspace(self.estimate_sorting_bytes(entry_count))
+        let level_bytes = self.estimate_sorting_bytes(self.history.count_unencoded_entries());
+        (self.storage.budget)
+            .reserve_workspace(level_bytes.max(self.estimate_delta_sorting_bytes()))
     }
 
     pub(super) fn encode_levels(
@@ -43,14 +48,18 @@ impl<S: StateSpace> Shard<S> {
         Ok(())
     }
 
+    /// Long blocks repeat fewer values. Only the merge of a cold shard gains from short ones.
+    fn select_delta_block_length(&self) -> usize {
+        let (space, budget) = (&*self.space, &self.storage.budget);
+        match self.is_warm && budget.get_pressure() == Pressure::None {
+            true => get_block_length(space, budget),
+            false => get_delta_block_length(space, budget, self.candidates.len()),
+        }
+    }
+
     fn encode_section(&self, context: &mut S::Context, entries: &[u64]) -> RoundResult<Section> {
         let (space, block_memory) = (&*self.space, &self.storage.block_memory);
-        // Long blocks repeat fewer values. Only the merge of a cold shard gains from short ones.
-        let budget = &self.storage.budget;
-        let block_length = match self.is_warm && budget.get_pressure() == Pressure::None {
-            true => get_block_length(space, budget),
-            false => get_delta_block_length(space, budget),
-        };
+        let block_length = self.select_delta_block_length();
         let tally = space.checksum_entries(context, entries)?;
         let is_faulty = (space.get_compiled().problem.hooks).contains(Hook::OmitEncodedEntry);
         let entries = &entries[usize::from(is_faulty) * space.get_entry_length()..];
@@ -70,14 +79,44 @@ impl<S: StateSpace> Shard<S> {
         Ok(())
     }
 
-    /// Adds the unsaved entries of the visited set to the candidates.
+    fn push_delta(&mut self, section: Section) {
+        self.candidate_tally += section.tally;
+        self.candidates.push(Arc::new(section));
+    }
+
+    /// Replaces the buffer by a delta, which is several times smaller.
+    pub fn compress_buffer(&mut self, context: &mut S::Context) -> RoundResult {
+        if self.buffer.is_empty() {
+            return Ok(());
+        }
+        let _workspace =
+            (self.storage.budget).reserve_exact_workspace(self.estimate_delta_sorting_bytes());
+        self.encode_candidates(context)
+    }
+
+    /// Adds the buffer and the unsaved entries of the visited set to the candidates.
     pub(super) fn encode_candidates(&mut self, context: &mut S::Context) -> RoundResult {
+        if let Some(form) = (self.space.get_key_form()).filter(|_| !self.buffer.is_empty()) {
+            let (rows, hashes) = self.buffer.sort_entries((&*self.space, context), form)?;
+            self.buffer = SuccessorBuffer::default();
+            (self.storage.budget).record_delta(rows.count_value_bytes(), rows.get_row_count());
+            let block_length = self.select_delta_block_length();
+            let mut blocks = Vec::from_iter(encode_ranked_rows(
+                &rows,
+                block_length,
+                &self.storage.block_memory,
+            ));
+            blocks.pop_if(|_| {
+                (self.space.get_compiled().problem.hooks).contains(Hook::OmitEncodedEntry)
+            });
+            self.push_delta(Section::from_blocks(blocks, checksum_hashes(&hashes)));
+            self.account_memory();
+        }
         let entries = self.space.list_unsaved_entries(&self.table);
         self.check_unsaved_entries(&entries)?;
         if !entries.is_empty() {
             let section = self.encode_section(context, &entries)?;
-            self.candidate_tally += section.tally;
-            self.candidates.push(Arc::new(section));
+            self.push_delta(section);
             self.space.mark_entries_saved(&mut self.table);
             self.take_unsaved_tally();
         }
@@ -154,26 +193,28 @@ impl<S: StateSpace> Shard<S> {
         self.is_sole && S::CAN_SPILL_PACKED && self.level_count > MIN_ARCHIVED_LEVEL
     }
 
-    /// Whether the visited set must be flushed before it grows. An error means that the run lacks memory.
+    /// Whether the visited set or the buffer must be flushed before it grows. An error means that the run lacks memory.
     pub(super) fn is_table_too_large(&self) -> RoundResult<bool> {
         let budget = &self.storage.budget;
         let pressure = budget.update_pressure()?;
         if self.uses_archive() || self.is_sole && !S::CAN_SPILL_PACKED {
             return Ok(false);
         }
-        let table_bytes = self.space.get_table_bytes(&self.table) as u64;
+        let table_bytes = self.count_unflushed_bytes() as u64;
         // Long deltas have fewer duplicates, so the larger sets go first.
         let is_short = match pressure {
             Pressure::None | Pressure::History => false,
             Pressure::Tables => table_bytes >= LARGE_TABLE_FACTOR * budget.get_min_flushed_bytes(),
             Pressure::Inboxes => table_bytes >= budget.get_min_flushed_bytes(),
         };
-        let peak_bytes = table_bytes + self.estimate_sorting_bytes(self.count_open_entries());
+        let peak_bytes = table_bytes + self.estimate_delta_sorting_bytes();
         let is_oversized = S::CAN_SPILL_PACKED && peak_bytes > budget.get_undivided_bytes();
-        Ok((is_short || is_oversized) && self.space.count_table_entries(&self.table) > 0)
+        let has_entries =
+            || !self.buffer.is_empty() || self.space.count_table_entries(&self.table) > 0;
+        Ok((is_short || is_oversized) && has_entries())
     }
 
-    /// Empties the visited set, and moves its candidates to disk. The shard is cold afterwards.
+    /// Empties the visited set and the buffer, and moves their candidates to disk. The shard is cold afterwards.
     pub(super) fn flush_table(&mut self, context: &mut S::Context) -> RoundResult {
         if self.is_warm {
             tracing::debug!(

@@ -64,6 +64,29 @@ Widening took Neon from 20 to 8 million inner lookups. The tables of the last fo
 Two later changes were measured in the same way. With a poor sample and a fourfold overflow area, most messages of BookKeeper to depth 16 have no flag. Filters for those took it from 15.0 to 10.9 s, and changed nothing elsewhere.
 The query for the size of a set was not timed, because none of these specifications spends time on one. Before, each distinct set took an evaluation.
 
+## Whole runs
+
+Processor seconds on one thread of a loaded machine, with release builds, in three alternating runs. Counts and digests were equal. The figures include the other changes of the time.
+
+| Specification | Now | `9e36f784` | `8e92d67a` |
+|---|---|---|---|
+| `Commit.tla` with 3 processes, 4 documents and 3 messages | 3.5, 3.4, 3.3 | 6.2, 5.7, 6.9 | |
+| The same, in a second series | 3.7, 3.5, 3.4 | | 3.5, 3.8, 3.9 |
+| Raft, depth 10 | 1.0, 1.6, 1.5 | 7.8, 8.5, 9.6 | |
+| etcd, depth 11 | 8.8, 6.8, 9.5 | 17.5, 14.9, 14.8 | |
+| KIP-853, depth 10 | 2.1, 1.7, 2.1 | 5.5, 4.9, 4.5 | |
+| BookKeeper, depth 14 | 2.5, 2.7, 2.8 | 35.8, 38.9, 56.4 | |
+| CCF | 21.6, 28.6, 34.7 | 22.7, 21.2, 22.7 | |
+| The same, in a second series | 29.4, 29.7, 28.0 | 25.9, 26.1, 29.2 | 27.5, 28.7, 22.4 |
+| Viewstamped Replication, depth 12 | 4.9, 4.0, 4.8 | | 6.4, 7.3, 7.0 |
+| Zab, depth 20 | 2.5, 2.3, 2.0 | | 2.9, 3.2, 3.0 |
+| KIP-966, depth 13 | 5.7, 5.6, 6.8 | | 5.2, 6.9, 7.1 |
+| KRaft with a bag, depth 22 | 4.4, 4.3, 2.6 | | 4.0, 3.8, 3.4 |
+| Neon reconfig | 4.5, 4.7, 4.6 | | 4.3, 4.1, 4.4 |
+
+CCF and Neon lose about 7%. Neon's tables had hit, and now make some inner lookups. The cause on CCF is not known: the driver showed only 2%.
+Of `Commit.tla`, the tables take under a tenth. Canonical forms and the digest take a third, and the walks, the comparison with the interpreter and the sampling another third.
+
 ## What failed
 
 - **Narrow keys alone gained little.** I had guessed 30 cycles for each inner lookup. Those in a nested tree took 100 to 200, and Viewstamped Replication made 117 per state. Filters left 16.

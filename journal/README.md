@@ -31,6 +31,9 @@ The third fix to one mechanism starts with a review of its design note.
 | [PlusCal](design/pluscal.md) | One translator serves `translate`, algorithms without a translation, and the check for stale ones |
 | [TLC's interface](design/tlc-interface.md) | `tlc` formats the result of an ordinary run, and enumerates states again where TLC's order matters |
 | [Sequential search](design/sequential-search.md) | Registers and the length of the queue get TLC's meaning with one worker, in the interpreter |
+| [Evaluation reuse](design/evaluation-reuse.md) | A sequential search skips evaluations by what earlier ones have read, and checks properties on several threads |
+| [Liveness under a view](design/liveness-under-view.md) | A model that is infinite without its view is rewritten to the graph of its views, with a doubt |
+| [Random operators](design/random-operators.md) | Constants and initial states are drawn while loading, and a sample is a doubt |
 | [Profile](design/profile.md) | A value seems unbounded if a cycle of steps that increases it can be repeated 1,000 times |
 | [Simulation](design/simulation.md) | Random walks find the defects that lie beyond a breadth-first search |
 | [Required walks](design/required-walks.md) | The walks that a verdict waits for are independent segments, which threads and members share |

@@ -2,6 +2,8 @@
 
 mod block;
 mod engine;
+mod java_class;
+mod json;
 mod language;
 mod pluscal;
 mod tla;
@@ -10,6 +12,8 @@ use fleetcheck_cluster::fuzzing::{generate_frames, read_frames};
 
 pub use block::BLOCK;
 pub use engine::{BATCH, CHECKPOINT, REPORT, TUNING};
+pub use java_class::JAVA_CLASS;
+pub use json::JSON;
 pub use language::{FRONT_END, SCHEDULE, SEARCH};
 pub use pluscal::PLUSCAL;
 pub use tla::TLA;
@@ -22,8 +26,9 @@ pub struct Target {
     pub check_input: fn(&[u8]) -> String,
 }
 
-pub const TARGETS: [Target; 11] = [
-    BATCH, BLOCK, CHECKPOINT, FRAMES, FRONT_END, PLUSCAL, REPORT, SCHEDULE, SEARCH, TLA, TUNING,
+pub const TARGETS: [Target; 13] = [
+    BATCH, BLOCK, CHECKPOINT, FRAMES, FRONT_END, JAVA_CLASS, JSON, PLUSCAL, REPORT, SCHEDULE,
+    SEARCH, TLA, TUNING,
 ];
 
 pub const FRAMES: Target = Target {

@@ -1,8 +1,8 @@
 //! Runs each target on seeded mutations of its valid inputs, without coverage feedback.
 
 use fleetcheck_fuzz::{
-    BATCH, BLOCK, CHECKPOINT, FRAMES, FRONT_END, PLUSCAL, REPORT, SCHEDULE, SEARCH, TLA, TUNING,
-    Target,
+    BATCH, BLOCK, CHECKPOINT, FRAMES, FRONT_END, JAVA_CLASS, JSON, PLUSCAL, REPORT, SCHEDULE,
+    SEARCH, TLA, TUNING, Target,
 };
 use fleetcheck_testkit::mutation::{mutate_bytes, mutate_model, mutate_text};
 use fleetcheck_testkit::seeds::{Statistics, check_seeds};
@@ -76,6 +76,18 @@ fn a_mutated_tla_specification_is_loaded_or_has_a_located_error() {
 #[test]
 fn a_mutated_algorithm_is_translated_or_refused() {
     check_mutants(&PLUSCAL, mutate_text, 20, 300).assert_cases_occur(&["Accepted", "Refused"]);
+}
+
+#[test]
+fn a_mutated_json_file_has_a_value_or_a_printable_error() {
+    for mutate_input in [mutate_text, mutate_bytes] {
+        check_mutants(&JSON, mutate_input, 10, 50).assert_cases_occur(&["Accepted", "Refused"]);
+    }
+}
+
+#[test]
+fn a_mutated_class_file_is_indexed_or_damaged() {
+    check_mutants(&JAVA_CLASS, mutate_bytes, 10, 500).assert_cases_occur(&["Accepted", "Refused"]);
 }
 
 #[test]

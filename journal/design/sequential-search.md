@@ -25,8 +25,9 @@ in a predicate; a use on which that matters is refused. And a path through merge
 
 `"exit"` is TLC's success, but leaves states unexplored, so it is a doubt.
 
-## Liveness under a `VIEW`
+## Depth first
 
-It was refused. It now takes the path of a `SYMMETRY`: safety with the view, which gives TLC's count, and then everything without it. Keeping a proved view for liveness is unsound:
-under `WF_vars(Next)`, a step that changes only a hidden variable can repeat forever, and becomes stuttering once that variable is frozen.
-The cost is that one of the three public specifications is infinite without its view, so its check no longer ends.
+Two of 61 sampled repositories replace TLC's queue by a stack, so that one matching path accepts a log. The property was ignored. A sequential search now takes the newest state,
+which needs 58 states instead of 246 for one public log.
+
+[Evaluation reuse](evaluation-reuse.md) has the speed of this search, and [liveness under a view](liveness-under-view.md) what was left of that feature.

@@ -28,3 +28,22 @@ That a false assumption and an empty initial predicate are found when the input 
 
 Of the 232 rows of the corpus that TLC finishes in 7 s, 226 have its exit code (any failure for an `error` row) and trace length or, if verified, its distinct states and depth. Three are refused features, and three lacked a module,
 because the community modules were not on the path. 26 of the verified rows have fewer generated states.
+
+## Public scripts
+
+Each ran with the stand-in for `java` first in `PATH`, without its downloads. For a workflow, the commands of its steps were run.
+
+| Repository | Commit | Command | Outcome |
+|---|---|---|---|
+| PavanManchikatla/Hydra | 2f52bd8b | The six steps with `java` of the job `smoke` in `tlc.yml` | Pass |
+| proteanhq/protean | 1b3f4aaf | `specs/check.sh` | Passes: 22 checks, and 4 that need the library are skipped. Four failed first, because they search for the earlier text `Temporal properties were violated`, so both texts are printed now. |
+| hardbyte/awa | 440f3ede | `correctness/run-tlc-suite.sh`, with `java` for its container | Passes, with 215 checks. One failed first, because it searches for TLC's `is equal to FALSE`. |
+| etcd-io/raft | b34225cd | `tla/validate.sh` on `example.ndjson`, and on a copy with another term in line 855 | `PASS`, and `FAIL` |
+| lemmy/BlockingQueue | 3be640c8 | The step `Run TLC`, with `-tool -coverage` | Passes |
+| tlaplus-workshops/ewd998 | 36880a06 | The same | Passes |
+| lbinria/TwoPhase | 5442b7be | `tla_trace_validation.py`, with and without `-dfs` | Accepts four valid logs and rejects one invalid one. `BUG-16RM.EA` is unfinished after 60 s. |
+| microsoft/CCF | 7b64e99a | `tlc.py` and `tlc_debug.sh` in the three jobs for `consistency` that check, seek counterexamples and simulate | Nine commands pass. The search of the tenth finds its violation in 77 s, and TLC's in 31 s, because this one finishes the level. |
+| microsoft/CCF | 7b64e99a | `tlc.py` for `consensus` | `MCabs` is unfinished after 150 s, where TLC takes 50 s: each action enumerates 64,000 functions. `SIMccfraft` is refused for `_PERIODIC`. |
+| tlaplus/Examples | edebd2a4 | `translate_pluscal.py` | Passes, on 33 modules |
+| tlaplus/Examples | edebd2a4 | `parse_modules.py` | Fails on 4 of 430 modules: two need Apalache's archive, and two pass an action to an operator with `\EE`. `check_small_models.py` was not run; it compares the generated states, which can be fewer here. |
+| heidihoward/pbft-tlaplus | b051d12f | `-simulate MCpbft.tla` | Refused: its steps are random. |

@@ -196,6 +196,7 @@ impl RunArguments {
             allow: self.allow.parse_names()?,
             witness: self.witness.clone(),
             simulation: None,
+            is_depth_first: false,
             full_width: self.resources.full_width,
             tuning: parse_tuning(&self.resources.tuning)?,
             thread_count: self.resources.node.thread_count,

@@ -39,6 +39,7 @@ pub enum DoubtName {
     EarlyExit,
     Possibility,
     MultisetOrder,
+    RandomSample,
 }
 
 impl DoubtName {
@@ -57,6 +58,7 @@ impl DoubtName {
             Self::EarlyExit => "the states that TLCSet(\"exit\") has left unexplored do not matter",
             Self::Possibility => "the predicates of _POSSIBLE are possible",
             Self::MultisetOrder => "the order of the elements of a multiset does not matter",
+            Self::RandomSample => "the random sample represents all choices",
             Self::PartialObject => "an object of the log omits keys on purpose",
             Self::UnchangedConflict => {
                 "an UNCHANGED of a changed variable is meant to exclude the step"

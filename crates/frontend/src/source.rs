@@ -101,6 +101,11 @@ pub trait SourceModel: Send + Sync {
         false
     }
 
+    /// Whether the model is known to have finitely many states if it has finitely many views.
+    fn is_finite_without_view(&self) -> bool {
+        false
+    }
+
     /// Whether every path is known to have a continuation that satisfies the fairness conditions.
     fn is_machine_closed(&self, _stop: &CancellationToken) -> bool {
         true
@@ -352,6 +357,10 @@ pub struct SequentialOptions {
     pub max_depth: Option<u32>,
     pub checks_liveness: bool,
     pub uses_symmetry: bool,
+    /// The newest state is expanded first. `max_depth` must then be `None`.
+    pub is_depth_first: bool,
+    /// For the properties that have no effect. The outcome does not depend on it.
+    pub thread_count: usize,
 }
 
 #[derive(Default)]

@@ -27,7 +27,7 @@ pub use fleetcheck_frontend::{
     Notation, Outline, PlannedStep, Profile, PropertyKind, ReplayReport, ReplayStatus, RuleGroup,
     Schedule, Selector, SourceError, SourceFile, StepStatus, Streams, TestOutcome, TestStep,
     TimedLine, TraceStep, ValidationError, ValidationOptions, ValidationReport, ValidationStatus,
-    Value, Violation, list_states, shrink_test,
+    Value, Violation, index_constant_pool, list_states, shrink_test,
 };
 pub use fleetcheck_model::CancellationToken;
 pub use fleetcheck_simulation::{DEFAULT_MAX_DEPTH, WalkOptions, WalkStrategy};

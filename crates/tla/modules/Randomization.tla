@@ -1,7 +1,7 @@
 ---- MODULE Randomization ----
 LOCAL INSTANCE Naturals
 LOCAL INSTANCE FiniteSets
-RandomSubset(k, S) == _Unsupported("RandomSubset")
-RandomSetOfSubsets(k, n, S) == _Unsupported("RandomSetOfSubsets")
-TestRandomSetOfSubsets(k, n, S) == _Unsupported("TestRandomSetOfSubsets")
+RandomSubset(k, S) == _Unsupported("RandomSubset outside a sequential search")
+RandomSetOfSubsets(k, n, S) == _Unsupported("RandomSetOfSubsets outside a sequential search")
+TestRandomSetOfSubsets(k, n, S) == [i \in 1..5 |-> Cardinality(RandomSetOfSubsets(k, n, S))]
 ====

@@ -15,7 +15,7 @@ d :> e == _SingletonFunction(d, e)
 f @@ g == _MergeFunctions(f, g)
 Permutations(S) == _Permutations(S)
 SortSeq(s, Op(_, _)) == _SortSeq(s, Op)
-RandomElement(S) == _Unsupported("RandomElement")
+RandomElement(S) == _Unsupported("RandomElement outside a sequential search")
 Any == _AnySet
 ToString(v) == _ToString(v)
 \* The tuple keeps a disjunction in v from being split into actions. Unlike [1], _Head evaluates all of v.

@@ -14,6 +14,7 @@ ToTrace(CE) == _Unsupported("ToTrace")
 TLCModelValue(str) == _Unsupported("TLCModelValue of a computed string")
 TLCDefer(expression) == _Unsupported("TLCDefer")
 PickSuccessor(exp) == _Unsupported("PickSuccessor")
-TLCFP(val) == _Unsupported("TLCFP")
+\* `_Head` keeps `_ToString` from showing a set as an interval.
+TLCFP(val) == _HashText(_ToString(_Head(<<val>>)))
 TLCEvalDefinition(definitionName) == _Unsupported("TLCEvalDefinition")
 ====

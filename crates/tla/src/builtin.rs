@@ -88,6 +88,8 @@ pub enum Builtin {
 
     Permutations,
     ToString,
+    /// A 32-bit hash of a string.
+    HashText,
     /// `Assert(condition, message)`.
     Assert,
     /// `Print(message, value)`. As in `Assert`, an error in the message is an error of the call,
@@ -126,6 +128,8 @@ pub enum Builtin {
     /// The key, and an optional default.
     ReadRegister,
     WriteRegister,
+    /// The operands of `RandomElement`, `RandomSubset` or `RandomSetOfSubsets`.
+    DrawRandomly,
 
     /// Evaluation fails with `ErrorKind::Unsupported`. The operand is a string constant that
     /// names the feature, such as an unbounded `CHOOSE`.

@@ -81,12 +81,13 @@ pub fn apply_config(
     for name in &config.invariants {
         if let Ok(formula) = get_formula(name, Level::Constant)
             && specification
-                .find_used_node([&formula], specification.create_register_test())
+                .find_used_node([&formula], specification.create_effect_test())
                 .is_none()
             && !interpreter.evaluate_predicate(&formula, None, None)?
         {
+            // Scripts search for these words of TLC.
             let message = format!(
-                "the invariant `{}` has no variable, and is false",
+                "The invariant of {} is equal to FALSE, and has no variable",
                 name.text
             );
             return Err(Diagnostic::invalid(name.span, message));

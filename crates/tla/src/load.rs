@@ -1,6 +1,8 @@
 //! From source files to a `Specification`.
 
 pub(crate) mod compositions;
+mod infinite_members;
+mod precomputation;
 mod recursive_functions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +15,11 @@ use fleetcheck_model::CancellationToken;
 use itertools::Itertools;
 
 use self::compositions::mark_kept_variables;
+use self::infinite_members::expand_infinite_members;
+pub use self::precomputation::SEED_VARIABLE;
+use self::precomputation::{
+    decide_bag_tests, draw_constants, enumerate_initial_states, find_random_call,
+};
 use self::recursive_functions::mark_recursive_functions;
 use crate::checks::apply_config;
 use crate::config::{
@@ -140,25 +147,29 @@ pub fn read_constants(
     })
 }
 
-/// Lists the environment variables that `sources` can read through `IOEnv`.
+/// Lists the environment variables that `sources` can read through `IOEnv`, or that select their random values.
 pub fn list_environment_names(
     sources: &Sources,
     stop: &CancellationToken,
 ) -> std::result::Result<BTreeSet<String>, TlaError> {
-    if !sources.modules.iter().any(|it| it.text.contains("IOEnv"))
-        && !sources.text.contains("IOEnv")
-    {
+    let texts = sources.modules.iter().map(|it| it.text.as_str());
+    if !(texts.chain([sources.text])).any(|it| it.contains("IOEnv") || it.contains("Random")) {
         return Ok(BTreeSet::new());
     }
     read_sources(sources, |specification, inputs, find_module| {
         let (_, formulas) = resolve_specification(specification, inputs, find_module)?;
         assign_levels(&mut specification.definitions);
+        let seed_name =
+            find_random_call(specification, &formulas).map(|_| SEED_VARIABLE.to_owned());
         let formulas = formulas
             .iter()
             .sorted_by_key(|(name, _)| *name)
             .map(|(_, it)| it);
         let assumptions = specification.assumptions.iter().map(|it| &it.formula);
-        collect_environment_names(specification, formulas.chain(assumptions), stop)
+        let mut names =
+            collect_environment_names(specification, formulas.chain(assumptions), stop)?;
+        names.extend(seed_name);
+        Ok(names)
     })
 }
 
@@ -434,6 +445,9 @@ fn fill_specification(
     check_levels(specification)?;
     check_translations(specification);
     check_field_names(specification);
+    expand_infinite_members(specification);
+    decide_bag_tests(specification, stop);
+    draw_constants(specification, &formulas, &inputs.environment, stop)?;
     mark_kept_variables(specification);
     if has_level {
         assign_level_under_enabled(specification);
@@ -442,6 +456,7 @@ fn fill_specification(
     if has_level {
         assign_level_variable(specification)?;
     }
+    enumerate_initial_states(specification, stop)?;
     check_order_dependencies(specification)?;
     check_postconditions(specification)?;
     Ok(std::mem::take(specification))

@@ -1,10 +1,10 @@
 //! Transformations and analyses of resolved expressions.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use crate::limits::grow_stack;
-use crate::search_values::REGISTER_OPERATORS;
+use crate::search_values::{RANDOM_OPERATORS, REGISTER_OPERATORS};
 use crate::{Builtin, Definition, DefinitionId, Expr, ExprKind, LocalId, Pattern, Span};
 
 /// Replaces each of `locals` by the corresponding one of `replacements`. The locals that `expression`
@@ -84,16 +84,24 @@ pub(crate) fn is_recursive(definitions: &[Definition], id: DefinitionId) -> bool
 
 /// Whether `expression` uses a local that it does not bind.
 pub(crate) fn has_free_locals(expression: &Expr) -> bool {
-    let (mut renamed, mut locals) = (expression.clone(), HashSet::new());
-    rename_bound_locals(&mut renamed, &mut Vec::new());
-    let mut pending = vec![expression];
-    while let Some(node) = pending.pop() {
-        if let ExprKind::Local(local, _) = node.kind {
-            locals.insert(local);
+    !list_free_locals(expression).is_empty()
+}
+
+/// Lists the locals that `expression` uses but does not bind, in ascending order.
+pub(crate) fn list_free_locals(expression: &Expr) -> Vec<LocalId> {
+    let list_locals = |root: &Expr| {
+        let (mut pending, mut locals) = (vec![root], BTreeSet::new());
+        while let Some(node) = pending.pop() {
+            if let ExprKind::Local(local, _) = node.kind {
+                locals.insert(local);
+            }
+            node.visit_children(|child| pending.push(child));
         }
-        node.visit_children(|child| pending.push(child));
-    }
-    renamed.contains_node(&|it| matches!(it.kind, ExprKind::Local(id, _) if locals.contains(&id)))
+        locals
+    };
+    let mut renamed = expression.clone();
+    rename_bound_locals(&mut renamed, &mut Vec::new());
+    Vec::from_iter(&list_locals(expression) & &list_locals(&renamed))
 }
 
 /// Lists the locals that the node `kind` binds.
@@ -218,7 +226,10 @@ pub(crate) fn find_alias(definition: &Definition, is_builtin: bool) -> Option<Ex
     let is_alias = match &definition.body.kind {
         ExprKind::Constant(_) | ExprKind::Variable(_) => true,
         ExprKind::Builtin(Builtin::Unsupported, _) => {
-            is_builtin && !REGISTER_OPERATORS.contains(&&*definition.name)
+            is_builtin
+                && ![REGISTER_OPERATORS, RANDOM_OPERATORS]
+                    .as_flattened()
+                    .contains(&&*definition.name)
         }
         ExprKind::Builtin(_, operands) => {
             is_builtin

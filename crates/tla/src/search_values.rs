@@ -15,6 +15,9 @@ use crate::{
 
 /// The operators that [`Specification::bind_registers`] defines.
 pub(crate) const REGISTER_OPERATORS: [&str; 3] = ["TLCSet", "TLCGet", "TLCGetOrDefault"];
+/// The others that it defines.
+pub(crate) const RANDOM_OPERATORS: [&str; 3] =
+    ["RandomElement", "RandomSubset", "RandomSetOfSubsets"];
 /// The key whose value the module `TLC` defines.
 const COMPOSITION_KEY: &str = "-Dtlc2.tool.impl.Tool.cdot";
 
@@ -26,7 +29,7 @@ pub struct SearchCounts {
 }
 
 impl Specification {
-    fn find_builtin_definitions(&self, name: &str) -> Vec<DefinitionId> {
+    pub(crate) fn find_builtin_definitions(&self, name: &str) -> Vec<DefinitionId> {
         let is_match = |id: &DefinitionId| {
             let definition = &self.definitions[*id];
             definition.name == name
@@ -134,7 +137,19 @@ impl Specification {
         }
     }
 
-    /// Returns a call of `TLCGet` or `TLCSet` whose value or effect depends on the order of the search.
+    /// Returns the test for a call of a random operator.
+    pub(crate) fn create_random_test(&self) -> impl Fn(&Expr) -> bool + use<> {
+        let ids = (RANDOM_OPERATORS.map(|it| self.find_builtin_definitions(it))).concat();
+        move |node| matches!(node.kind, ExprKind::Call(id, _) if ids.contains(&id))
+    }
+
+    /// Returns the test for a call whose value or effect depends on the calls before it.
+    pub(crate) fn create_effect_test(&self) -> impl Fn(&Expr) -> bool + use<> {
+        let (is_register, is_random) = (self.create_register_test(), self.create_random_test());
+        move |node| is_register(node) || is_random(node)
+    }
+
+    /// Returns a call of `TLCGet`, `TLCSet` or a random operator that depends on the order of the search.
     pub fn find_order_dependency(&self) -> Option<Span> {
         let behavior = self.behavior.iter().flat_map(|it| [&it.init, &it.next]);
         let named = [
@@ -145,8 +160,8 @@ impl Specification {
             &self.assumptions,
         ];
         let roots = behavior.chain(named.into_iter().flatten().map(|it| &it.formula));
-        let is_register = self.create_register_test();
-        let node = self.find_used_node(roots.chain(&self.view), &is_register);
+        let has_effect = self.create_effect_test();
+        let node = self.find_used_node(roots.chain(&self.view), &has_effect);
         node.map(|it| it.span).or_else(|| {
             let bound = (!self.postconditions.is_empty())
                 .then(|| self.bind_counts(SearchCounts::default()))?;
@@ -154,14 +169,14 @@ impl Specification {
                 bound
                     .find_used_node(
                         bound.postconditions.iter().map(|it| &it.formula),
-                        &is_register,
+                        &has_effect,
                     )?
                     .span,
             )
         })
     }
 
-    /// Returns a copy in which the register operators use the registers of the interpreter.
+    /// Returns a copy in which the register operators and the random ones use the registers of the interpreter.
     pub(crate) fn bind_registers(&self) -> Self {
         let (mut result, is_register) = (self.clone(), self.create_register_test());
         result.has_registers = true;
@@ -176,7 +191,7 @@ impl Specification {
                 definition.level = Level::State;
             }
         }
-        for name in REGISTER_OPERATORS {
+        for name in REGISTER_OPERATORS.into_iter().chain(RANDOM_OPERATORS) {
             for id in self.find_builtin_definitions(name) {
                 let Definition {
                     parameters, body, ..
@@ -185,6 +200,7 @@ impl Specification {
                 let operands = parameters.iter().map(create_operand).collect();
                 let builtin = match name {
                     "TLCSet" => Builtin::WriteRegister,
+                    _ if RANDOM_OPERATORS.contains(&name) => Builtin::DrawRandomly,
                     _ => Builtin::ReadRegister,
                 };
                 let refusal = match &mut body.kind {
@@ -284,7 +300,7 @@ pub(crate) fn check_order_dependencies(specification: &Specification) -> Result<
     {
         return Err(Diagnostic::unsupported(
             possibility.formula.span,
-            "_POSSIBLE together with TLCGet or TLCSet",
+            "_POSSIBLE together with TLCGet, TLCSet or a random step",
         ));
     }
     let (ids, is_register) = (

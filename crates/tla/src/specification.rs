@@ -70,6 +70,10 @@ pub struct Specification {
     pub check_deadlock: bool,
     /// The doubts that are known before a search.
     pub doubts: Vec<Doubt>,
+    /// The doubts that do not prevent a search, but qualify its result.
+    pub search_doubts: Vec<Doubt>,
+    /// Selects the values of the random operators.
+    pub random_seed: i64,
     /// Likely mistakes that cannot make a verdict wrong.
     pub warnings: Vec<String>,
 }

@@ -1,5 +1,6 @@
 //! Strings and model value names, in TLC's order.
 
+use std::cmp::Ordering;
 use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -14,8 +15,24 @@ struct SymbolData {
 const COMPUTED_RANK: u32 = u32::MAX;
 
 /// Text with its rank of first appearance, which determines the result of `CHOOSE`.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Symbol(Arc<SymbolData>);
+
+impl Ord for Symbol {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        match Arc::ptr_eq(&self.0, &other.0) {
+            true => Ordering::Equal,
+            false => self.0.cmp(&other.0),
+        }
+    }
+}
+
+impl PartialOrd for Symbol {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl Symbol {
     fn new(rank: u32, text: &str) -> Self {

@@ -87,6 +87,11 @@ impl Specification {
         self.analyze_hidden_variables().err()
     }
 
+    /// Whether the `VIEW` is proved, and each variable that it hides has finitely many values.
+    pub fn has_finite_hidden_values(&self) -> bool {
+        (self.analyze_hidden_variables()).is_ok_and(|it| it.has_finite_hidden_values)
+    }
+
     /// Fails with the result of [`Self::find_hidden_read`].
     fn analyze_hidden_variables(&self) -> Result<Findings, HiddenRead> {
         let hidden = self.list_hidden_variables();

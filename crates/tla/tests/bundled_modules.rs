@@ -35,7 +35,7 @@ f \in Maps ; RestrictDomain(f, IsOdd) ; RestrictValues(f, IsOdd) ; Range(f) ; Su
 f \in Maps ; ToSet(f) ; ToBag(f) ; Reverse(f) ; ReplaceAll(f, 1, 9)
 f \in Maps, S \in Sets ; Restrict(f, S) ; Inverse(f, DOMAIN f, S) ; Inverse(f, S, 1..2) ; SumFunctionOnSet(f, S)
 f \in Maps, g \in Maps ; IsRestriction(f, g) ; Pointwise(f, g, Pair)
-f \in Maps, i \in 1..3 ; BagAdd(f, i) ; BagRemove(f, i) ; BagRemoveAll(f, i)
+f \in Maps, i \in 1..3 ; BagAdd(f, i) ; BagRemove(f, i) ; BagRemoveAll(f, i) ; MapThenFoldBag(Pair, i, IsOdd, Max, f)
 G \in Digraphs ; IsDirectedGraph(G) ; Transpose(G) ; IsUndirectedGraph(G) ; SimplePath(G) ; ConnectionsIn(G) ; HasCycle(G) ; IsDag(G)
 G \in Digraphs ; Roots(G) ; Leaves(G) ; AllSuccessors(G, {1, 2}) ; AllPredecessors(G, {1, 2}) ; GraphUnion(G, Transpose(G)) ; <<1, 2, 1>> \in Path(G)
 G \in [node : {1..2}, edge : SUBSET ((1..2) \X (1..2))] ; DirectedSubgraph(G) ; UndirectedSubgraph(G) ; <<>> \in Path(G)
@@ -113,10 +113,10 @@ fn evaluate_cases(
 
 #[test]
 fn a_community_module_needs_no_file() {
-    let expression = "<<SetToSortSeq(S, >), Last(SetToSeq(S)), FoldSet(+, 0, S), SumBag(ToBag(<<2, 2>>)), 6 & 3>>";
+    let expression = "<<SetToSortSeq(S, >), Last(SetToSeq(S)), FoldSet(+, 0, S), SumBag(ToBag(<<2, 2>>)), 6 & 3, MapThenFoldBag(+, 0, LAMBDA n : n * n, Max, ToBag(<<3, 3, 1>>))>>";
     let expected = (
         "<<{1, 3}>>".to_owned(),
-        Some("<<<<3, 1>>, 3, 4, 4, 2>>".to_owned()),
+        Some("<<<<3, 1>>, 3, 4, 4, 2, 19>>".to_owned()),
     );
     assert_eq!(
         evaluate_cases(r"S \in {{1, 3}}", expression, None),

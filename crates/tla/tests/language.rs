@@ -211,10 +211,7 @@ fn an_invalid_configuration_is_refused_at_its_line() {
             "`Missing` is not defined",
         ),
         ("INIT Init NEXT Next INVARIANT Next", "contains primes"),
-        (
-            "INIT Init NEXT Next INVARIANT Never",
-            "has no variable, and is false",
-        ),
+        ("INIT Init NEXT Next INVARIANT Never", "is equal to FALSE"),
         (
             "INIT Init NEXT Next SYMMETRY Never",
             "permutations of model values",
@@ -233,7 +230,7 @@ fn an_unsupported_feature_or_a_limit_is_refused_by_name() {
     let deep_expression = format!("ASSUME {}TRUE", "~".repeat(100_000));
     let cases = [
         ("ASSUME CHOOSE n : n", "CHOOSE without a set"),
-        ("ASSUME RandomElement({TRUE})", "RandomElement"),
+        ("ASSUME JavaTime > 0", "JavaTime"),
         ("ASSUME TLCGet(\"level\") > 0", "TLCGet"),
         (r"ASSUME \E n \in Nat : n > 1", "infinite set"),
         (
@@ -341,4 +338,17 @@ fn an_action_assigns_from_left_to_right() {
             "{next}"
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "an action cannot be combined with a temporal formula")]
+fn known_issue_an_operator_that_hides_a_variable_may_take_an_action() {
+    let text = r"---- MODULE Main ---- VARIABLE x
+Timed(A) == LET Timer(t) == [][A]_t IN \EE t : Timer(t)
+Spec == [][x' = x]_x /\ Timed(x' = x) ====";
+    let root = SourceFile {
+        name: "Main.tla".to_owned(),
+        text: text.to_owned(),
+    };
+    fleetcheck_tla::check_modules(root, &mut |_| Ok(None)).unwrap_or_else(|it| panic!("{it}"));
 }

@@ -170,6 +170,10 @@ impl<'a> Counterexample<'a> {
 
     pub fn print_messages(&self, printer: &Printer) -> Result<TlcStatus> {
         let (code, text, status) = self.describe_violation();
+        if matches!(code, Code::TemporalProperty) && !printer.is_framed {
+            // Many scripts search for the text of earlier versions of TLC.
+            printer.print_error(code, "Temporal properties were violated.")?;
+        }
         printer.print_error(code, &text)?;
         match code {
             Code::InitialInvariant | Code::InitialProperty => return Ok(status),

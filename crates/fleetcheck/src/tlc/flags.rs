@@ -55,7 +55,9 @@ pub struct Flags {
     pub continues_after_violation: bool,
     pub prints_coverage: bool,
     pub hides_warnings: bool,
+    pub is_depth_first: bool,
     pub simulation: Option<WalkOptions>,
+    pub seed: Option<i64>,
     pub deadline: Option<Duration>,
     pub dump: Option<(DumpFormat, PathBuf)>,
     pub json_trace_path: Option<PathBuf>,
@@ -94,6 +96,9 @@ impl Flags {
             Some((name @ "-Dtlc2.TLC.stopAfter", seconds)) => {
                 self.deadline = Some(Duration::from_secs(parse_number(name, seconds)?));
             }
+            Some(("-Dtlc2.tool.queue.IStateQueue", class)) => {
+                self.is_depth_first = class == "StateDeque"
+            }
             _ => {
                 return Ok(argument.starts_with("-D") && argument.contains(['=', '.'])
                     || argument.starts_with("-X"));
@@ -105,8 +110,7 @@ impl Flags {
     pub fn parse_arguments(&mut self, arguments: &[String]) -> Result<()> {
         let mut arguments = arguments.iter().map(String::as_str).peekable();
         let (mut own_arguments, mut spec_paths) = (Vec::new(), Vec::new());
-        let (mut worker_count, mut seed, mut depth, mut walk_count) =
-            (None, None, DEFAULT_WALK_DEPTH, None);
+        let (mut worker_count, mut depth, mut walk_count) = (None, DEFAULT_WALK_DEPTH, None);
         let mut is_simulation = false;
         while let Some(flag) = arguments.next() {
             let name = flag.to_ascii_lowercase();
@@ -137,7 +141,7 @@ impl Flags {
                     self.prints_coverage = parse_number::<u32>(flag, read_value()?).map(|_| true)?
                 }
                 "-depth" => depth = parse_number(flag, read_value()?)?,
-                "-seed" => seed = Some(parse_number::<i64>(flag, read_value()?)? as u64),
+                "-seed" => self.seed = Some(parse_number(flag, read_value()?)?),
                 "-userfile" => self.user_output_path = Some(read_value()?.into()),
                 "-simulate" | "-generate" => {
                     is_simulation = true;
@@ -155,8 +159,12 @@ impl Flags {
                 }
                 "-dump" if next.split(',').any(|it| it == "dot") => {
                     let settings = Vec::from_iter(read_value()?.split(','));
-                    let is_known =
-                        |it: &&&str| matches!(**it, "dot" | "actionlabels" | "colorize" | "strict");
+                    let is_known = |it: &&&str| {
+                        matches!(
+                            **it,
+                            "dot" | "actionlabels" | "colorize" | "constrained" | "strict"
+                        )
+                    };
                     if let Some(setting) = settings.iter().find(|it| !is_known(it)) {
                         bail!("{flag} {setting} is not supported");
                     }
@@ -208,12 +216,31 @@ impl Flags {
             "-dump needs a search, not -simulate"
         );
         self.simulation = is_simulation.then(|| WalkOptions {
-            seed: seed.unwrap_or_else(|| rand::random::<u64>() >> 1),
+            seed: (self.seed).map_or_else(|| rand::random::<u64>() >> 1, |it| it as u64),
             // As in TLC, `num` counts the walks of each worker.
             walk_count: walk_count.map(|it| it.saturating_mul(worker_count.unwrap_or(1).into())),
             max_depth: depth,
             strategy: WalkStrategy::Guided,
         });
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fleetcheck_testkit::mutation::mutate_text;
+
+    use super::*;
+
+    #[test]
+    fn a_mutated_command_line_is_parsed_or_refused() {
+        let line = "-config Small -workers 2 -deadlock -coverage 1 -depth 7 -seed 1 -simulate num=3 -dumpTrace json a \
+            -metadir b -Dtlc2.TLC.stopAfter=5 -DTLA-Library=c:d --const N=1 --memory-limit 1GiB Main";
+        let outcomes = Vec::from_iter((0..2000).map(|seed| {
+            let line = String::from_utf8_lossy(&mutate_text(line.as_bytes(), seed)).into_owned();
+            let arguments = Vec::from_iter(line.split(' ').map(String::from));
+            Flags::default().parse_arguments(&arguments).is_ok()
+        }));
+        assert!(outcomes.contains(&true) && outcomes.contains(&false));
     }
 }

@@ -3,7 +3,7 @@
 use anyhow::{Result, bail};
 use fleetcheck_engine::{DeadlockMode, SearchOrder};
 use fleetcheck_job::tla::frontend::{CheckedSpecification, Refusal, explain_refusal};
-use fleetcheck_job::tla::{ErrorKind, TlaError, remove_property};
+use fleetcheck_job::tla::{ErrorKind, SEED_VARIABLE, TlaError, remove_property};
 use fleetcheck_job::{DoubtName, PropertyKind, RunResult, RunSpec, Verdict};
 use itertools::Itertools;
 
@@ -98,12 +98,16 @@ impl Session<'_> {
             ..RunArguments::default()
         };
         let mut spec = run.create_spec()?;
+        spec.options.is_depth_first = self.flags.is_depth_first;
         // With a Java operator, TLC would check another specification. It decides every possibility.
         (spec.options.allow).extend(
             DoubtName::ALL
                 .iter()
                 .filter(|&&it| !matches!(it, DoubtName::JavaOperator | DoubtName::Possibility)),
         );
+        if let Some((seed, value)) = self.flags.seed.zip(spec.environment.get_mut(SEED_VARIABLE)) {
+            *value = Some(seed.to_string());
+        }
         Ok(match self.flags.simulation {
             Some(walks) => spec.create_simulation(walks),
             None => spec,

@@ -250,3 +250,18 @@ Next == queue' = (IF queue = <<>> THEN queue ELSE Tail(queue)) /\ PrintT({messag
         assert_contains(&output.stdout, "empty sequence");
     }
 }
+
+#[test]
+fn a_state_deque_makes_the_search_depth_first() {
+    let config = "SPECIFICATION Spec CONSTANT Last = 3 CHECK_DEADLOCK FALSE PROPERTY IsMatched";
+    let run_tlc = |entries: &str, options: &str, expected_exit_code| {
+        let command = format!("tlc -Dtlc2.tool.queue.IStateQueue=StateDeque Main {options}");
+        let sandbox = create_sandbox(MODULE, &format!("{config} {entries}"));
+        sandbox.run_command(&command, expected_exit_code).stdout
+    };
+    assert_contains(
+        &run_tlc("CONSTRAINT Exit", "", 0),
+        " 7 distinct states found",
+    );
+    assert_contains(&run_tlc("", "--const Last=9", 13), "IsMatched");
+}

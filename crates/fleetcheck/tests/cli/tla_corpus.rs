@@ -14,12 +14,6 @@ pub type Row = HashMap<String, String>;
 /// A row is checked if TLC took at most this long on one worker, including its start.
 const MAX_TLC_SECONDS: f64 = 10.0;
 
-/// The end of the configuration's path, and the feature that the refusal names.
-const REFUSALS: &[(&str, &str)] = &[("MCReachabilityTestRandomGraphs.cfg", "RandomElement")];
-
-/// Its liveness needs the `VIEW` to be finite, so only its safety is compared.
-const INFINITE_WITHOUT_VIEW: &str = "MCDistributedReplicatedLog.cfg";
-
 pub fn get_shared_directory(name: &str) -> PathBuf {
     let shared = std::env::var_os("FLEETCHECK_SHARED").expect("FLEETCHECK_SHARED is set");
     Path::new(&shared).join(name)
@@ -45,25 +39,11 @@ fn check_files(directory: &Path, module: &str, config: &str, libraries: &[&str])
     for library in libraries {
         command.arg("--library").arg(directory.join(library));
     }
-    if config.ends_with(INFINITE_WITHOUT_VIEW) {
-        command.arg("--skip-liveness");
-    }
     command.output().unwrap().into()
 }
 
 fn agrees_with_row(row: &Row, output: &Output) -> bool {
-    if let Some((_, feature)) = REFUSALS
-        .iter()
-        .find(|(name, _)| row["config"].ends_with(name))
-    {
-        return output.exit_code == 2
-            && output.stderr.contains(feature)
-            && output.stderr.contains("not supported");
-    }
     let result: Value = serde_json::from_str(&output.stdout).unwrap_or_default();
-    if row["config"].ends_with(INFINITE_WITHOUT_VIEW) {
-        return output.exit_code == 0 && result["states"] == 37;
-    }
     let violation = &result["violation"];
     // TLC counts the states of a trace, of which a failing step has none.
     let has_trace = |kind: &str, state_count: u64| {
@@ -86,7 +66,7 @@ fn agrees_with_row(row: &Row, output: &Output) -> bool {
 
 #[test]
 #[ignore = "needs the corpus in FLEETCHECK_SHARED"]
-fn the_quick_rows_of_the_corpus_agree_with_tlc_or_are_refused_by_name() {
+fn the_quick_rows_of_the_corpus_agree_with_tlc() {
     let directory = get_shared_directory("tla");
     let mut rows = read_rows(&directory.join("expected.tsv"));
     rows.retain(|row| {

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 
 use crate::dashboard::{CLUSTER, start_cluster};
-use crate::support::Sandbox;
+use crate::support::{Sandbox, assert_contains};
 
 /// `body` begins on line 3 of `Main.tla`.
 fn create_sandbox(body: &str, config: &str) -> Sandbox {
@@ -98,7 +98,7 @@ Small == count < 2"
 #[test]
 fn an_unsupported_operator_in_a_temporal_action_is_refused_with_its_line() {
     let body = r"VARIABLE n
-Flip == n' = 1 - RandomElement({n})
+Flip == n' = 1 - n + 0 * JavaTime
 Spec == n = 0 /\ [][n' = 1 - n]_n
 FairSpec == Spec /\ []<><<Flip>>_n
 Flips == []<><<Flip>>_n
@@ -109,7 +109,7 @@ Rises == <>(n = 1)";
     ] {
         let output = create_sandbox(body, config).run_command("check Main.tla", 2);
         assert!(
-            output.stderr.contains("RandomElement is not supported")
+            output.stderr.contains("JavaTime is not supported")
                 && output.stderr.contains("Main.tla:4"),
             "{output:?}"
         );
@@ -681,4 +681,53 @@ fn an_undefined_predicate_of_a_violated_property_is_a_violation() {
         crate::support::assert_contains(&output.stdout, "is not in the function's domain");
         sandbox.run_command("replay Main.tla schedule.json", 1);
     }
+}
+
+#[test]
+fn an_initial_predicate_can_test_enabled() {
+    let check_module = |init: &str, expected_exit_code| {
+        let body = format!(
+            r"VARIABLES n, can Step == n < 2 /\ n' = n + 1 Next == Step /\ UNCHANGED can Init == {init}
+Holds == n < 2 => can"
+        );
+        let sandbox = create_sandbox(
+            &body,
+            "INIT Init NEXT Next INVARIANT Holds CHECK_DEADLOCK FALSE",
+        );
+        sandbox.run_command("check Main.tla", expected_exit_code)
+    };
+    assert_contains(
+        &check_module(r"n \in {0, 2} /\ can = ENABLED Step", 0).stdout,
+        "4 states",
+    );
+    check_module(r"n = 0 /\ can = ~ENABLED Step", 1);
+    let output = check_module(r"n = 0 /\ can = ENABLED Next", 2);
+    assert_contains(&output.stderr, "can is read before it is assigned");
+}
+
+#[test]
+fn a_quantifier_ranges_over_a_literal_with_infinite_members() {
+    let body = r"VARIABLE n Init == n = 0 Next == n' = -1 - n Types == {Nat, Int}
+InAll == \A type \in Types : n \in type
+InSome == \E type \in {Nat, {-1}} : n \in type";
+    for (name, expected_exit_code) in [("InSome", 0), ("InAll", 1)] {
+        let sandbox = create_sandbox(body, &format!("INIT Init NEXT Next INVARIANT {name}"));
+        sandbox.run_command("check Main.tla", expected_exit_code);
+    }
+}
+
+#[test]
+fn a_fingerprint_depends_on_the_value_alone() {
+    let body = r"INSTANCE TLCExt VARIABLE f Init == f = <<0, 0>>
+ASSUME TLCFP(1..2) = TLCFP({2, 1}) /\ TLCFP(1) # TLCFP(2) /\ TLCFP(<<>>) \in Int
+Next == \E i \in 1..2 : f[i] < 2 /\ f' = [f EXCEPT ![i] = @ + 1]
+View == {TLCFP(f[i]) : i \in 1..2}";
+    let sandbox = create_sandbox(body, "INIT Init NEXT Next VIEW View CHECK_DEADLOCK FALSE");
+    assert_contains(&sandbox.run_command("check Main.tla", 0).stdout, "6 states");
+}
+
+#[test]
+fn a_constant_that_is_no_function_is_no_bag() {
+    let body = r"INSTANCE Bags ASSUME ~IsABag({4, 5}) /\ IsABag(<<4, 5>>) /\ ~IsABag(<<0>>)";
+    create_sandbox(body, "").run_command("check Main.tla", 0);
 }

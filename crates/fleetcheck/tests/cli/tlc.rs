@@ -474,3 +474,19 @@ fn the_option_termination_in_a_module_reaches_the_configuration() {
         "PROPERTY Termination",
     );
 }
+
+#[test]
+fn scripts_find_the_texts_of_each_version() {
+    let output = create_sandbox("SPECIFICATION Spec PROPERTY Settles").run_command("tlc M", 13);
+    assert_contains(
+        &output.stdout,
+        "Error: Temporal properties were violated.\nError: Temporal property Settles was violated.",
+    );
+    let sandbox = create_sandbox("SPECIFICATION Spec INVARIANT IsLarge");
+    sandbox.write_file(
+        "M.tla",
+        MODULE.replace("IsDeep ==", "IsLarge == N > 9 IsDeep =="),
+    );
+    let output = sandbox.run_command("tlc M", 151);
+    assert_contains(&output.stdout, "The invariant of IsLarge is equal to FALSE");
+}

@@ -41,13 +41,11 @@ fn load_source(spec: &RunSpec, stop: &CancellationToken) -> Result<Box<dyn Sourc
             let is_second_search = spec.adjustments.orbit_count.is_some()
                 && !specification.temporal_properties.is_empty()
                 && spec.options.find_liveness_off_reason().is_none();
-            if is_second_search && !specification.list_hidden_variables().is_empty() {
-                let warning = "liveness needs a second search without the VIEW, which ends only if the model is then finite";
-                checked.outline.warnings.push(warning.to_owned());
-            }
             // A view identifies states for a search. Walks identify none.
             if spec.options.simulation.is_some() || spec.options.merges_no_states {
                 checked.specification.view = None;
+            } else if is_second_search && spec.adjustments.needs_view_graph {
+                checked = checked.create_view_graph(stop)?;
             } else if spec.options.view == Some(false) || is_second_search {
                 checked.specification.remove_view();
             }

@@ -10,7 +10,7 @@ use fleetcheck_frontend::{
     SourceError, SourceModel, Value, Violation,
 };
 use fleetcheck_model::{CancellationToken, FailureId, Instance, multiply_checksums};
-use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
+use fleetcheck_tla::frontend::{CheckedSpecification, REPRESENTATIVE_STEP, export_value};
 use fleetcheck_tla::{
     COUNTER_STEP_LIMIT, Diagnostic, ErrorKind, ExprKind, SearchCounts, Specification,
 };
@@ -72,6 +72,10 @@ impl SourceModel for TlaSource {
             .list_hidden_variables()
             .is_empty()
             && !self.has_level_variable()
+    }
+
+    fn is_finite_without_view(&self) -> bool {
+        self.checked.specification.has_finite_hidden_values()
     }
 
     fn is_machine_closed(&self, stop: &CancellationToken) -> bool {
@@ -224,7 +228,7 @@ impl SourceModel for TlaSource {
     }
 }
 
-/// Lists the doubts about the `VIEW`, and about the constraints of a search that `checks_liveness`.
+/// Lists the doubts about the `VIEW` and random operators, and about the constraints of a search that `checks_liveness`.
 fn list_doubts(specification: &Specification, checks_liveness: bool) -> Vec<Doubt> {
     let mut doubts = Vec::from_iter(specification.find_hidden_read().map(|read| {
         specification.create_doubt(
@@ -233,7 +237,9 @@ fn list_doubts(specification: &Specification, checks_liveness: bool) -> Vec<Doub
             specification.describe_hidden_read(read),
         )
     }));
+    doubts.extend(specification.search_doubts.iter().cloned());
     let constraints = (specification.constraints.iter()).chain(&specification.action_constraints);
+    let constraints = constraints.filter(|it| it.name != REPRESENTATIVE_STEP);
     let names = itertools::join(constraints.clone().map(|it| &it.name), " or ");
     for constraint in constraints.take(usize::from(checks_liveness)) {
         doubts.extend(specification.temporal_properties.iter().map(|property| {

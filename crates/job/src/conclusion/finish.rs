@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use fleetcheck_engine::{Counterexample, Space, Summary, ViolationKind};
-use fleetcheck_frontend::{Doubt, Notation, PrintedText, SetLayout};
+use fleetcheck_frontend::{Doubt, DoubtName, Notation, PrintedText, SetLayout};
 use fleetcheck_model::Instance;
+use fleetcheck_tla::frontend::REPRESENTATIVE_STEP;
 use itertools::Either::{Left, Right};
 use itertools::Itertools;
 
@@ -81,6 +82,9 @@ impl Job {
                     state_digest: result.state_digest,
                     reductions: result.reductions,
                 });
+                if self.settings.defers_liveness && !self.is_finite_without_view(&adjustments)? {
+                    (adjustments.needs_view_graph, adjustments.needs_flat_space) = (true, true);
+                }
                 let reason = match is_undecided {
                     true => UNDECIDED_REASON,
                     false => "liveness needs a search without any SYMMETRY or VIEW",
@@ -123,6 +127,14 @@ impl Job {
             return self.request_restart(adjustments, reason);
         }
         match if is_undecided { None } else { confirm()? } {
+            Some(violation)
+                if violation
+                    .trace
+                    .iter()
+                    .any(|it| it.rule == REPRESENTATIVE_STEP) =>
+            {
+                Ok(self.report_view_path(summary, violation))
+            }
             Some(violation) => {
                 // The earlier search of orbits has skipped this error, so its counts are void.
                 let mut job = self.clone();
@@ -137,6 +149,29 @@ impl Job {
                 self.request_restart(adjustments, UNDECIDED_REASON)
             }
         }
+    }
+
+    /// The trace of `violation` has a step to another state of the same view. It stands for a behaviour only if the
+    /// `VIEW` holds, so it is the verdict only if that is assumed.
+    fn report_view_path(&self, summary: Summary, mut violation: Violation) -> RunResult {
+        let is_assumed = self.spec.options.allow.contains(&DoubtName::View);
+        let finding = format!("in the graph of the views, {violation}");
+        violation.schedule = None;
+        let mut result = self.create_result(summary, is_assumed.then_some(violation));
+        result.has_unconfirmed_violation = !is_assumed;
+        result.warnings.push(match is_assumed {
+            true => format!("the steps `{REPRESENTATIVE_STEP}` of the trace are no steps of the specification, so it has no schedule"),
+            false => format!("{finding}; give --allow view for its trace"),
+        });
+        if !is_assumed {
+            // The search has stopped at that path, so it has verified nothing that the first search left in doubt.
+            (result
+                .doubts
+                .iter_mut()
+                .filter(|it| it.name == DoubtName::View))
+            .for_each(|it| it.property = None);
+        }
+        result
     }
 
     /// Returns the hint for a wider layout, if `counterexample` only ends in an overflow.

@@ -11,11 +11,14 @@ impl Job {
     pub(crate) fn search_sequentially(&self, cause: &str) -> Result<RunResult, JobError> {
         let (settings, outline) = (&self.settings, self.model.get_outline());
         let options = SequentialOptions {
+            thread_count: (self.spec.options.thread_count)
+                .unwrap_or_else(crate::get_default_thread_count),
             allowed_doubts: self.spec.options.allow.clone(),
             deadlock: settings.deadlock,
             max_depth: self.spec.options.max_depth,
             checks_liveness: settings.checks_liveness(),
             uses_symmetry: settings.symmetry_off_reason.is_none(),
+            is_depth_first: self.spec.options.is_depth_first && !settings.has_depth_bound,
         };
         let outcome = self
             .model

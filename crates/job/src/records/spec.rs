@@ -62,6 +62,9 @@ pub struct Adjustments {
     /// The states of a search with symmetry that verified safety. Liveness remains to be checked,
     /// without symmetry.
     pub orbit_count: Option<u128>,
+    /// The model may be infinite without its `VIEW`, so that second search has the graph of the views.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub needs_view_graph: bool,
     /// How often a simulation has widened its layout.
     pub widening_count: u32,
     /// What random walks found beside an earlier search.
@@ -102,6 +105,9 @@ pub struct RunOptions {
     pub witness: Option<String>,
     /// Take random walks instead of a search.
     pub simulation: Option<WalkOptions>,
+    /// A sequential search expands the newest state first. Other searches ignore this.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_depth_first: bool,
     pub full_width: bool,
     pub tuning: Tuning,
     /// Threads per node.

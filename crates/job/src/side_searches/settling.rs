@@ -70,40 +70,22 @@ impl Job {
             // The search could not end, and the required walks have looked for a violation.
             return Ok(result);
         }
-        let mut job = self.clone();
-        for widening_count in 0.. {
-            let widens_layout = is_needed && widening_count < MAX_WIDENING_COUNT;
-            let mut search = job.create_bounded_search(bounds, widens_layout);
-            let outcome = search.check_safety();
-            // The states that the reduction has merged can have mistakes of their own.
-            let remarks = search.take_remarks();
-            let doubts = (remarks.iter().filter_map(|it| Doubt::decode_remark(it)))
-                .filter(|doubt| !is_about_reduction(doubt));
-            result.doubts = (self.spec.options).mark_doubts(doubts.chain(result.doubts));
-            let path = match outcome {
-                SearchOutcome::Violation(path) => path,
-                SearchOutcome::Undecided => break,
-                SearchOutcome::Complete(state_count) => {
-                    result.reductions.unreduced_states = Some(state_count as u64);
-                    result.doubts.retain(|doubt| !is_about_reduction(doubt));
-                    break;
-                }
-            };
-            if let Some(hint) = job.widen_layout(&path)? {
-                let spec = self.spec.replace_adjustments(Adjustments {
-                    layout_hint: Some(hint),
-                    ..self.spec.adjustments.clone()
-                });
-                job = match create_job(spec, self.stop.clone()) {
-                    Err(JobError::Invalid(_)) => break,
-                    job => job?,
-                };
-                continue;
+        let mut remarks = Vec::new();
+        let ending = self.search_whole_states(bounds, is_needed, &mut remarks)?;
+        // The states that the reduction has merged can have mistakes of their own.
+        let doubts = (remarks.iter().filter_map(|it| Doubt::decode_remark(it)))
+            .filter(|doubt| !is_about_reduction(doubt));
+        result.doubts = (self.spec.options).mark_doubts(doubts.chain(result.doubts));
+        match ending {
+            (_, SearchOutcome::Complete(state_count)) => {
+                result.reductions.unreduced_states = Some(state_count as u64);
+                result.doubts.retain(|doubt| !is_about_reduction(doubt));
             }
             // This search reaches a state at every level, and TLC only at the least.
-            if !self.model.get_source().has_level_variable()
-                && let Some(mut violation) =
-                    select_violation(Confirmation::new(&job).confirm_in_any_order(&path))?
+            (job, SearchOutcome::Violation(path))
+                if !self.model.get_source().has_level_variable()
+                    && let Some(mut violation) =
+                        select_violation(Confirmation::new(&job).confirm_in_any_order(&path))? =>
             {
                 // The failure of a step precedes the violations of the other states in its level.
                 violation.is_shortest = (path.rules.len() == path.states.len()).then_some(false);
@@ -116,9 +98,70 @@ impl Job {
                 (result.properties_checked, result.properties_not_checked) = (self.settings)
                     .classify_properties(outline, &covers_hit, result.violation.as_ref());
             }
-            break;
+            _ => {}
         }
         Ok(result)
+    }
+
+    /// Returns the outcome of a bounded search, and the job in whose layout it has ended. Adds its `remarks`.
+    fn search_whole_states(
+        &self,
+        bounds: SearchBounds,
+        widens_layout: bool,
+        remarks: &mut Vec<String>,
+    ) -> Result<(Job, SearchOutcome), JobError> {
+        let (mut job, mut widening_count) = (self.clone(), 0);
+        loop {
+            let widens_layout = widens_layout && widening_count < MAX_WIDENING_COUNT;
+            let mut search = job.create_bounded_search(bounds, widens_layout);
+            let outcome = search.check_safety();
+            remarks.extend(search.take_remarks());
+            let hint = match &outcome {
+                SearchOutcome::Violation(path) => job.widen_layout(path)?,
+                _ => None,
+            };
+            if hint.is_none() {
+                return Ok((job, outcome));
+            }
+            let spec = self.spec.replace_adjustments(Adjustments {
+                layout_hint: hint,
+                ..self.spec.adjustments.clone()
+            });
+            job = match create_job(spec, self.stop.clone()) {
+                Err(JobError::Invalid(_)) => return Ok((job, SearchOutcome::Undecided)),
+                job => job?,
+            };
+            widening_count += 1;
+        }
+    }
+
+    /// Whether the second search for liveness, which has `adjustments`, is known to end. This search has ended.
+    pub(crate) fn is_finite_without_view(
+        &self,
+        adjustments: &Adjustments,
+    ) -> Result<bool, JobError> {
+        let source = self.model.get_source();
+        if !source.has_removable_view() || source.is_finite_without_view() {
+            return Ok(true);
+        }
+        let adjustments = Adjustments {
+            needs_flat_space: true,
+            ..adjustments.clone()
+        };
+        let job = create_job(
+            self.spec.replace_adjustments(adjustments),
+            self.stop.clone(),
+        )?;
+        let ends = job.violating_prefix.is_some()
+            || !matches!(
+                job.search_whole_states(LARGE_BOUNDS, true, &mut Vec::new())?
+                    .1,
+                SearchOutcome::Undecided
+            );
+        match self.stop.is_cancelled() {
+            true => Err(JobError::Stopped),
+            false => Ok(ends),
+        }
     }
 
     fn settle_liveness_doubts(&self, doubts: &mut Vec<Doubt>) {

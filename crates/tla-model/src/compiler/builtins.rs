@@ -104,10 +104,7 @@ pub(super) fn compile_action_builtin<'a>(
         Prime | Unchanged | Enabled | Compose | ActionOrStutter | ActionAndChange
             if context.is_primed =>
         {
-            compiler.create_unsupported(
-                expression,
-                "an action or ENABLED under a prime or in an initial predicate",
-            )
+            compiler.create_unsupported(expression, "an action or ENABLED under a prime")
         }
         Prime => compile(
             0,

@@ -1,6 +1,7 @@
 //! A specification as the language-neutral interface sees it, apart from lowering.
 
 mod causes;
+mod deferred_checks;
 mod evaluation;
 mod graph;
 mod handlers;
@@ -15,6 +16,7 @@ mod ranges;
 mod refusal;
 mod sequential_search;
 mod values;
+mod view_graph;
 mod walks;
 mod widening;
 
@@ -29,6 +31,7 @@ pub use self::graph::GraphEdge;
 pub use self::ranges::DefinitionRanges;
 pub use self::refusal::{Refusal, explain_refusal};
 pub use self::values::{export_value, import_value};
+pub use self::view_graph::REPRESENTATIVE_STEP;
 use crate::load::load_sources;
 use crate::{ActionId, Diagnostic, Interpreter, Named, SearchCounts, Specification, State, Value};
 
@@ -72,19 +75,23 @@ impl CheckedSpecification {
     pub fn load(sources: &Sources, stop: &CancellationToken) -> Result<Self, SourceError> {
         let specification =
             load_sources(sources, stop).map_err(|error| SourceError(error.report))?;
+        Ok(Self::new(specification, stop))
+    }
+
+    pub(crate) fn new(specification: Specification, stop: &CancellationToken) -> Self {
         let interpreter = Interpreter::with_cancellation_token(&specification, stop.clone());
         let behavior = specification.behavior.as_ref();
         let actions = behavior.map(|it| Interpreter::list_actions(&specification, &it.next));
         let enclosing =
             behavior.map(|it| Interpreter::list_enclosing_actions(&specification, &it.next));
         let (actions, enclosing) = (actions.unwrap_or_default(), enclosing.unwrap_or_default());
-        Ok(Self {
+        Self {
             outline: outline::create_outline(&specification, &interpreter, &actions, &enclosing),
             specification,
             actions: [actions, enclosing].concat(),
             assumption_lines: OnceLock::new(),
             postcondition_lines: OnceLock::new(),
-        })
+        }
     }
 
     pub fn create_oracle(&self, stop: &CancellationToken) -> Box<dyn Oracle + '_> {

@@ -1,7 +1,7 @@
 //! Searches a specification whose meaning depends on the order of TLC's search, as TLC does with one worker.
 //! See `journal/design/sequential-search.md`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use fleetcheck_frontend::{
@@ -10,8 +10,10 @@ use fleetcheck_frontend::{
 };
 use fleetcheck_model::{CancellationToken, DeadlockMode};
 use indexmap::{IndexMap, IndexSet};
+use itertools::Either;
 use rustc_hash::FxBuildHasher;
 
+use super::deferred_checks::{DeferredChecks, DeferredStep};
 use super::handlers::list_handlers;
 use super::oracle::TlaOracle;
 use super::outline::{declare_property, get_location};
@@ -60,11 +62,13 @@ struct Search<'a> {
     permutations: Vec<HashMap<Symbol, Symbol>>,
     /// By the least image of its view, the first step to each state, and the state's depth.
     states: IndexMap<Value, (Step, usize), FxBuildHasher>,
-    expanded_count: usize,
+    /// The indexes of the states that are not expanded, in the order in which they were found.
+    queue: VecDeque<usize>,
     /// A successor has differed from its representative in a declared variable.
     has_hidden_values: bool,
     /// The action of each step, with each definition that the step has entered.
     fired_handlers: HashSet<(ActionId, DefinitionId), FxBuildHasher>,
+    deferred: DeferredChecks<'a>,
     outcome: SequentialOutcome,
     /// The last step of the trace of `outcome.violation`.
     last_step: Option<Step>,
@@ -164,21 +168,53 @@ impl CheckedSpecification {
         stop: &CancellationToken,
     ) -> std::result::Result<SequentialOutcome, SourceError> {
         let specification = &self.specification.bind_registers();
+        let run_attempt = |thread_count, passed_count| {
+            let deferred = DeferredChecks::new(specification, thread_count, passed_count, stop);
+            self.run_attempt(specification, options, deferred, stop)
+        };
+        let index = match run_attempt(options.thread_count, 0)? {
+            Either::Left(outcome) => return Ok(outcome),
+            Either::Right(index) => index,
+        };
+        // The search has gone on beyond that step. Another one ends there, with TLC's counts.
+        let outcome = run_attempt(1, index)?
+            .left()
+            .filter(|it| it.violation.is_some());
+        outcome.ok_or_else(|| {
+            let message = "a property fails on a step that a repetition of the search lacks; give --threads 1";
+            specification.report_error(&Diagnostic::invalid(specification.find_order_dependency(), message))
+        })
+    }
+
+    /// Returns the outcome, unless a deferred check fails on the step with the other index.
+    fn run_attempt<'a>(
+        &'a self,
+        specification: &'a Specification,
+        options: &SequentialOptions,
+        deferred: DeferredChecks<'a>,
+        stop: &CancellationToken,
+    ) -> std::result::Result<Either<SequentialOutcome, usize>, SourceError> {
         let mut search = Search {
             checked: self,
             specification,
             interpreter: &Interpreter::with_cancellation_token(specification, stop.clone())
-                .record_output(IndexSet::new()),
+                .record_output(IndexSet::new())
+                .reuse_evaluations(),
             permutations: Vec::new(),
             states: IndexMap::default(),
-            expanded_count: 0,
+            queue: VecDeque::new(),
             has_hidden_values: false,
             fired_handlers: HashSet::default(),
+            deferred,
             outcome: SequentialOutcome::default(),
             last_step: None,
         };
         search.outcome.rule_counts = vec![0; self.outline.rules.len()];
-        let path = (search.run_search(options)).map_err(|it| specification.report_error(&it))?;
+        let path = search.run_search(options);
+        if let Some(index) = search.deferred.find_failed_step() {
+            return Ok(Either::Right(index));
+        }
+        let path = path.map_err(|it| specification.report_error(&it))?;
         let create_step = |(label, state): (Option<ActionLabel>, State)| {
             let rule = label.as_ref().map_or(0, |it| search.get_rule_index(it));
             let arguments = label.iter().flat_map(|it| &it.arguments).map(export_value);
@@ -187,6 +223,7 @@ impl CheckedSpecification {
         let path = Vec::from_iter(path.into_iter().map(create_step));
         if let Some(violation) = &mut search.outcome.violation {
             violation.length = path.len().checked_sub(1);
+            violation.is_shortest = options.is_depth_first.then_some(false);
             violation.trace = create_trace(&TlaOracle::new(self, stop), path).unwrap_or_default();
         }
         let get_name = |id: DefinitionId| specification.definitions[id].name.as_str();
@@ -204,7 +241,7 @@ impl CheckedSpecification {
                 .push((name, search.fired_handlers.contains(&handler)));
         }
         search.outcome.printed_lines = search.interpreter.take_output().into_iter().collect();
-        Ok(search.outcome)
+        Ok(Either::Left(search.outcome))
     }
 }
 
@@ -357,16 +394,20 @@ impl<'a> Search<'a> {
             let message = "no state satisfies the initial predicate and the constraints";
             return Err(Diagnostic::invalid(behavior.init.span, message));
         }
+        self.label_edges(properties, 0, std::mem::take(&mut edges))?;
         loop {
-            self.label_edges(properties, std::mem::take(&mut edges))?;
-            let index = self.expanded_count;
-            let Some((_, (step, depth))) = self.states.get_index(index) else {
+            let next_index = match options.is_depth_first {
+                true => self.queue.pop_back(),
+                false => self.queue.pop_front(),
+            };
+            let Some(index) = next_index else {
                 return Ok(());
             };
+            let (step, depth) = &self.states[index];
             if interpreter.lock_registers().is_exit_requested {
                 let message = format!(
                     "TLCSet(\"exit\", TRUE) has left {} states unexplored",
-                    self.states.len() - index
+                    self.queue.len() + 1
                 );
                 let span = specification.find_order_dependency().unwrap_or_default();
                 self.outcome.doubts.push(specification.create_doubt(
@@ -381,8 +422,8 @@ impl<'a> Search<'a> {
                 return Ok(());
             }
             let step = step.clone();
-            (self.expanded_count, self.last_step) = (index + 1, Some(step.clone()));
-            interpreter.lock_registers().queued_count -= 1;
+            self.last_step = Some(step.clone());
+            interpreter.lock_registers().queued_count = self.queue.len();
             let mut is_deadlock = options.deadlock != DeadlockMode::Off;
             interpreter.visit_successors(&behavior.next, &step.target, &mut |label, target| {
                 is_deadlock &=
@@ -415,12 +456,18 @@ impl<'a> Search<'a> {
                 merged_state: None,
                 is_merged: false,
             });
+            self.label_edges(properties, index + 1, std::mem::take(&mut edges))?;
         }
     }
 
     /// TLC evaluates the predicates of a temporal property on the successors of a state, and on the state itself,
-    /// once all of those are in the queue.
-    fn label_edges(&self, properties: &mut [StableProperty], edges: Vec<Edge>) -> Result<()> {
+    /// once all of those are in the queue. `source` is an index into [`StableProperty::edges`].
+    fn label_edges(
+        &self,
+        properties: &mut [StableProperty],
+        source: usize,
+        edges: Vec<Edge>,
+    ) -> Result<()> {
         for property in properties {
             let label_edge = |edge: &Edge| {
                 let state = Some(&self.get_successor(edge)[..]);
@@ -432,7 +479,8 @@ impl<'a> Search<'a> {
                 Ok((edge.clone(), [premise, test(property.conclusion)?]))
             };
             let labeled = edges.iter().map(label_edge).collect::<Result<_>>()?;
-            property.edges.push(labeled);
+            property.edges.resize_with(self.states.len() + 1, Vec::new);
+            property.edges[source] = labeled;
         }
         Ok(())
     }
@@ -485,23 +533,34 @@ impl<'a> Search<'a> {
         }
         if is_new && index.is_some() {
             let level_counts = &mut self.outcome.level_counts;
-            level_counts.resize(depth + 1, 0);
+            level_counts.resize(level_counts.len().max(depth + 1), 0);
             level_counts[depth] += 1;
             let mut registers = interpreter.lock_registers();
-            (registers.distinct_count, registers.level_count) = (self.states.len(), depth + 1);
+            (registers.distinct_count, registers.level_count) =
+                (self.states.len(), level_counts.len());
         }
+        let is_deferred = self.deferred.defer_step(|| DeferredStep {
+            previous: previous.map(<[_]>::to_vec),
+            state: state.to_vec(),
+            is_new,
+        });
+        if self.deferred.has_failed() {
+            return Err(Diagnostic::invalid(None, "a deferred check has failed"));
+        }
+        let is_due = |it: &&Named<Expr>| !is_deferred || !self.deferred.has_formula(&it.formula);
         let invariants = specification
             .get_declared_invariants()
             .iter()
-            .filter(|_| is_new);
+            .filter(|it| is_new && is_due(it));
         let parts = match previous {
-            Some(_) => itertools::Either::Left(
+            Some(_) => Either::Left(
                 specification
                     .action_properties
                     .iter()
+                    .filter(is_due)
                     .map(|it| (it, test_step(it))),
             ),
-            None => itertools::Either::Right(
+            None => Either::Right(
                 specification
                     .initial_properties
                     .iter()
@@ -522,7 +581,8 @@ impl<'a> Search<'a> {
                 ..violation
             })?;
         }
-        interpreter.lock_registers().queued_count += usize::from(is_new && index.is_some());
+        self.queue.extend(index.filter(|_| is_new));
+        interpreter.lock_registers().queued_count = self.queue.len();
         Ok(index.map(|target| Edge {
             target,
             merged_state: (self.states[target].0.target != step.target).then_some(step.target),

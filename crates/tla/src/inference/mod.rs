@@ -47,6 +47,7 @@ pub struct Findings {
     pub printed_read: Option<HiddenRead>,
     /// No comparison of two values of one variable fails.
     pub has_comparable_variables: bool,
+    pub has_finite_hidden_values: bool,
     /// By the set of each `CHOOSE` and the operand of each `SetToSeq` or `ToString`, whether it may have a model
     /// value that the `SYMMETRY` permutes.
     pub ordered_operands: HashMap<*const Expr, bool>,
@@ -123,6 +124,8 @@ pub fn infer_findings<'a>(
     inference.findings.partial_read = inference.findings.partial_read.or(read);
     inference.findings.has_comparable_variables =
         inference.variable_types.iter().all(Type::is_comparable);
+    inference.findings.has_finite_hidden_values =
+        (hidden.iter()).all(|&it| inference.variable_types[it].is_finite());
     (!inference.is_exhausted()).then_some(inference.findings)
 }
 

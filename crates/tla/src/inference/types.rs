@@ -60,6 +60,17 @@ impl Type {
         }
     }
 
+    /// Whether the type has finitely many values.
+    pub fn is_finite(&self) -> bool {
+        let records = self.records.values().flat_map(|it| it.iter());
+        let maps = self.maps.iter().flat_map(|it| it.iter());
+        !self.is_any
+            && !self.has_all_strings
+            && self.sequences.is_none()
+            && matches!(self.integers, None | Some(Integers::Range(..)))
+            && (records.chain(maps).chain(self.elements.as_deref())).all(Self::is_finite)
+    }
+
     pub fn create_boolean() -> Self {
         Self {
             atoms: Rc::new([false, true].map(Value::Bool).into()),

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use super::binders::{
     evaluate_bounds, find_power_set_base, find_subset, list_subsets_for_action, test_any_binding,
-    visit_quantifier_bindings,
 };
 use super::enabled::may_have_primes;
 use super::environment::{Assignment, EvaluationContext, Frame, StateView};
@@ -15,6 +14,7 @@ use super::expressions::{
     test_any,
 };
 use super::functions::{Key, apply_lazily, enter_item};
+use super::reuse::search_bindings;
 use super::unchanged::solve_unchanged;
 use crate::{
     Binder, Bound, Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Level, Result, State, Value,
@@ -41,7 +41,7 @@ pub fn solve_formula(
             if context.is_existential && !may_have_primes(formula, environment) =>
         {
             let test = &mut |inner: Environment| has_solution(body, inner);
-            Ok(test_any_binding(bounds, environment, test)? && proceed(context)?)
+            Ok(test_any_binding(bounds, environment, None, test)? && proceed(context)?)
         }
         ExprKind::Builtin(builtin, operands) => {
             solve_builtin(formula, *builtin, operands, environment, proceed)
@@ -51,8 +51,12 @@ pub fn solve_formula(
         }
         ExprKind::Binder(Binder::Exists, bounds, body) => {
             let sets = evaluate_bounds(bounds, environment)?;
-            let proceed = &mut skip_repeats(environment, proceed);
-            visit_quantifier_bindings(bounds, &sets, environment, &mut |it| {
+            let mut proceed = skip_repeats(environment, proceed);
+            let proceed = &mut |solved: &EvaluationContext| {
+                environment.evaluator.record_effect();
+                proceed(solved)
+            };
+            search_bindings(bounds, &sets, environment, &mut |it| {
                 solve_formula(body, it, proceed)
             })
         }

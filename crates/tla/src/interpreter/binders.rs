@@ -8,6 +8,7 @@ use itertools::Itertools;
 use super::environment::Frame;
 use super::evaluator::Environment;
 use super::expressions::{evaluate, evaluate_bool, evaluate_set, test_any};
+use super::reuse::{Site, reuse_result, search_bindings};
 use super::sets::{enter_selection, evaluate_at, is_symbolic};
 use crate::{
     Binder, Bound, Builtin, Diagnostic, Expr, ExprKind, Result, Value, check_set_size,
@@ -54,10 +55,12 @@ pub fn visit_quantifier_bindings(
     })
 }
 
-/// Whether `test` holds for a binding of the `bounds` of a quantifier.
+/// Whether `test` holds for a binding of the `bounds` of a quantifier. `body` is given if `test` is the
+/// test of that predicate in [`evaluate_binder`].
 pub fn test_any_binding(
     bounds: &[Bound],
     environment: Environment,
+    body: Option<&Expr>,
     test: &mut dyn FnMut(Environment) -> Result<bool>,
 ) -> Result<bool> {
     if let [bound] = bounds
@@ -66,7 +69,14 @@ pub fn test_any_binding(
         return Ok(find_subset(bound, list_subsets(&base), environment, test)?.is_some());
     }
     let sets = evaluate_bounds(bounds, environment)?;
-    visit_quantifier_bindings(bounds, &sets, environment, test)
+    let mut search = || search_bindings(bounds, &sets, environment, test);
+    match body {
+        Some(body) => {
+            let site = Site::Quantifier(bounds, &sets, body);
+            reuse_result(site, environment, || search().map(Value::Bool))?.expect_bool()
+        }
+        None => search(),
+    }
 }
 
 pub fn evaluate_bounds(bounds: &[Bound], environment: Environment) -> Result<Vec<Arc<[Value]>>> {
@@ -91,7 +101,7 @@ pub fn evaluate_binder(
     if let Binder::Exists | Binder::Forall = binder {
         let is_universal = binder == Binder::Forall;
         let test = &mut |inner: Environment| Ok(evaluate_bool(body, inner)? != is_universal);
-        let is_found = test_any_binding(bounds, environment, test)?;
+        let is_found = test_any_binding(bounds, environment, Some(body), test)?;
         return Ok(Value::Bool(is_found != is_universal));
     }
     if binder == Binder::Choose

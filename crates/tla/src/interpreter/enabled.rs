@@ -1,6 +1,6 @@
 //! Actions as predicates.
 
-use super::actions::{complete_state, has_solution, solve_formula, visit_middle_states};
+use super::actions::{has_solution, solve_formula, visit_middle_states};
 use super::environment::{EvaluationContext, Referent, StateView, search_local};
 use super::evaluator::Environment;
 use super::expressions::evaluate_bool;
@@ -11,10 +11,10 @@ use crate::{Builtin, Expr, ExprKind, Level, Result};
 pub fn is_enabled(operands: &[Expr], environment: Environment) -> Result<bool> {
     let evaluator = environment.evaluator;
     if let StateView::Partial(_) = environment.context.current {
-        let state = complete_state(environment)?;
         // Counts as a read of the partial state.
-        (0..state.len()).try_for_each(|variable| environment.read_variable(variable).map(drop))?;
-        let context = evaluator.create_context(StateView::Complete(&state), StateView::Absent);
+        let variables = 0..evaluator.specification.variables.len();
+        let state = Vec::from_iter(variables.map(|it| environment.read_variable(it).ok()));
+        let context = evaluator.create_context(StateView::Incomplete(&state), StateView::Absent);
         return is_enabled(operands, environment.with_context(&context));
     }
     let context = EvaluationContext {

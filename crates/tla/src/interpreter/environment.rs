@@ -2,7 +2,7 @@
 //!
 //! Both are immutable lists on the call stack, so backtracking has nothing to undo.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use crate::{Definition, Expr, ExprKind, LocalId, Value, VariableId};
 
@@ -11,6 +11,8 @@ pub type Scope<'a> = Option<&'a Frame<'a>>;
 pub struct Frame<'a> {
     parent: Scope<'a>,
     locals: Locals<'a>,
+    /// One of `locals` has been looked up.
+    is_read: Cell<bool>,
 }
 
 enum Locals<'a> {
@@ -50,22 +52,31 @@ fn create_caches(count: usize) -> Box<[Cache]> {
 }
 
 impl<'a> Frame<'a> {
+    fn new(parent: Scope<'a>, locals: Locals<'a>) -> Self {
+        Self {
+            parent,
+            locals,
+            is_read: Cell::new(false),
+        }
+    }
+
+    pub fn is_read(&self) -> bool {
+        self.is_read.get()
+    }
+
     pub fn bind_values(parent: Scope<'a>, locals: &'a [LocalId], values: &'a [Value]) -> Self {
-        let locals = Locals::Values(locals, values);
-        Self { parent, locals }
+        Self::new(parent, Locals::Values(locals, values))
     }
 
     pub fn bind_arguments(callee: &Operator<'a>, arguments: &'a [Expr], caller: Scope<'a>) -> Self {
         let caches = create_caches(arguments.len());
-        Self {
-            parent: callee.scope,
-            locals: Locals::Arguments(callee.parameters, arguments, caller, caches),
-        }
+        let locals = Locals::Arguments(callee.parameters, arguments, caller, caches);
+        Self::new(callee.scope, locals)
     }
 
     pub fn bind_definitions(parent: Scope<'a>, definitions: &'a [(LocalId, Definition)]) -> Self {
         let locals = Locals::Definitions(definitions, create_caches(definitions.len()));
-        Self { parent, locals }
+        Self::new(parent, locals)
     }
 }
 
@@ -132,10 +143,11 @@ pub fn search_local(mut scope: Scope<'_>, local: LocalId) -> Option<Referent<'_>
                     ))
                 }),
         };
-        match referent {
-            Some(_) => return referent,
-            None => scope = frame.parent,
+        if referent.is_some() {
+            frame.is_read.set(true);
+            return referent;
         }
+        scope = frame.parent;
     }
 }
 
@@ -156,6 +168,8 @@ pub enum StateView<'a> {
     Complete(&'a [Value]),
     /// The state between the operands of `\cdot`, in which a variable may have no value.
     Intermediate(&'a [Option<Value>]),
+    /// What an initial predicate has assigned before an `ENABLED`.
+    Incomplete(&'a [Option<Value>]),
     /// The state that an initial predicate or an action is constructing.
     Partial(Option<&'a Assignment<'a>>),
 }
@@ -169,7 +183,7 @@ impl<'a> StateView<'a> {
         match self {
             Self::Absent => None,
             Self::Complete(values) => Some(&values[variable]),
-            Self::Intermediate(values) => values[variable].as_ref(),
+            Self::Intermediate(values) | Self::Incomplete(values) => values[variable].as_ref(),
             Self::Partial(newest) => std::iter::successors(newest, |it| it.previous)
                 .find(|it| it.variable == variable)
                 .map(|it| &it.value),

@@ -7,6 +7,7 @@ use super::environment::{
     Cache, CachedValue, EvaluationContext, Frame, Operator, Referent, Scope, StateView, find_local,
 };
 use super::expressions::evaluate;
+use super::reuse::{Site, VariableMask, get_variable_bit, reuse_result};
 use super::set_cache::SetCache;
 use crate::limits::{RECURSION_LIMIT, SET_SIZE_LIMIT, grow_stack};
 use crate::source::is_builtin_source;
@@ -33,8 +34,14 @@ pub struct ReferenceEvaluator<'a> {
     pub exhausted_application_count: Cell<usize>,
     last_id: Cell<u64>,
     /// Grows whenever a value depends on a partial state.
-    partial_read_count: Cell<u64>,
+    pub partial_read_count: Cell<u64>,
     set_cache: SetCache,
+    /// The calls of `TLCGet`, and of `TLCSet`.
+    register_access_counts: [Cell<u64>; 2],
+    /// Grows whenever an evaluation does something that a repetition would add to, or do differently.
+    pub effect_count: Cell<u64>,
+    /// The variables that were read, in any state.
+    pub read_variables: Cell<VariableMask>,
 }
 
 /// Everything that the value of an expression depends on.
@@ -57,7 +64,19 @@ impl<'a> ReferenceEvaluator<'a> {
             last_id: Cell::new(0),
             partial_read_count: Cell::new(0),
             set_cache: SetCache::default(),
+            register_access_counts: Default::default(),
+            effect_count: Cell::new(0),
+            read_variables: Cell::new(0),
         }
+    }
+
+    pub fn record_effect(&self) {
+        self.effect_count.update(|count| count + 1);
+    }
+
+    pub fn record_register_access(&self, is_write: bool) {
+        self.register_access_counts[usize::from(is_write)].update(|count| count + 1);
+        self.record_effect();
     }
 
     /// Whether a function whose value exceeds the recursion limit is evaluated again at the applied key.
@@ -174,6 +193,7 @@ impl<'a> Environment<'a> {
 
     pub fn read_variable(self, variable: VariableId) -> Result<Value> {
         let state = self.context.current;
+        (self.evaluator.read_variables).update(|mask| mask | get_variable_bit(variable));
         if let StateView::Partial(_) = state {
             self.evaluator.partial_read_count.update(|count| count + 1);
         }
@@ -182,7 +202,7 @@ impl<'a> Environment<'a> {
             let name = name.map_or("this instance's variable", String::as_str);
             let prime = if self.context.is_primed() { "'" } else { "" };
             let reason = match state {
-                StateView::Partial(_) => "is read before it is assigned",
+                StateView::Partial(_) | StateView::Incomplete(_) => "is read before it is assigned",
                 StateView::Intermediate(_) => {
                     "is read by the right operand of `\\cdot`, but the left one does not assign it"
                 }
@@ -282,8 +302,12 @@ impl<'a> Environment<'a> {
             }
             _ => {}
         }
-        self.enter_body(expression, evaluate)
-            .expect("the expression is a reference")
+        let compute =
+            || (self.enter_body(expression, evaluate)).expect("the expression is a reference");
+        match expression.kind {
+            ExprKind::Call(..) => reuse_result(Site::Call(expression), self, compute),
+            _ => compute(),
+        }
     }
 
     /// Runs `read` on the value of `expression`, if that is a constant, a bound variable or a local
@@ -327,11 +351,11 @@ impl<'a> Environment<'a> {
         let read_count = &self.evaluator.partial_read_count;
         let assignment_id = self.context.get_assignment_id();
         let initial_read_count = read_count.get();
-        let interpreter = self.evaluator.interpreter;
-        let has_registers = self.evaluator.specification.has_registers;
-        let count_accesses = || match has_registers {
-            true => interpreter.lock_registers().access_counts,
-            false => [0; 2],
+        let count_accesses = || {
+            self.evaluator
+                .register_access_counts
+                .each_ref()
+                .map(Cell::get)
         };
         let initial_counts = count_accesses();
         let value = evaluate(operator.body, self.with_scope(operator.scope))?;

@@ -11,6 +11,7 @@ use super::enabled::{is_enabled, is_step_possible};
 use super::environment::{Frame, Operator, Referent, find_local};
 use super::evaluator::Environment;
 use super::functions::{apply_lazily, evaluate_domain, find_recursive_domain};
+use super::random::draw_randomly;
 use super::registers::{read_register, write_register};
 use super::sets::{contains_all, contains_value, is_finite_set, select_elements};
 use super::text::{evaluate_message, format_expression, print_message};
@@ -346,6 +347,7 @@ fn evaluate_builtin(
             return read_register(key, default.first(), environment);
         }
         (Builtin::WriteRegister, [key, value]) => return write_register(key, value, environment),
+        (Builtin::DrawRandomly, _) => return draw_randomly(operands, environment),
         (Builtin::Unsupported, [feature]) => {
             let Value::String(feature) = &get_value(feature)? else {
                 unreachable!("the operand is a string constant");

@@ -12,7 +12,9 @@ mod expressions;
 mod functions;
 mod guarded_calls;
 mod logged_arguments;
+mod random;
 mod registers;
+mod reuse;
 mod set_cache;
 mod sets;
 pub(crate) mod steps;
@@ -33,6 +35,7 @@ pub use self::causes::FalsePart;
 use self::environment::{Frame, StateView};
 use self::evaluator::{Environment, ReferenceEvaluator};
 use self::guarded_calls::{CallSearch, Callers, GUARDED_CALL_BUDGET};
+pub(crate) use self::reuse::PlantedFault;
 pub use self::steps::{ActionId, ActionLabel};
 use crate::{Diagnostic, Expr, LocalId, Result, Span, Specification, State, Value};
 
@@ -53,6 +56,8 @@ pub struct Interpreter<'a> {
     registers: parking_lot::Mutex<registers::Registers>,
     /// If given, records the values of these sets of bounds.
     recorded_sets: Option<parking_lot::Mutex<RecordedSets>>,
+    /// If given, evaluations whose outcome is known are skipped. The reference never does that.
+    result_cache: Option<reuse::ResultCache>,
 }
 
 /// By the span of the set of a bound, its distinct values.
@@ -80,8 +85,17 @@ impl<'a> Interpreter<'a> {
             callers: (specification.definitions.iter().map(|_| OnceLock::new())).collect(),
             stop,
             output: None,
-            registers: Default::default(),
+            registers: registers::Registers::new(specification.random_seed).into(),
             recorded_sets: None,
+            result_cache: None,
+        }
+    }
+
+    /// Makes the interpreter [skip repeated evaluations](reuse), so it is no reference any more.
+    pub(crate) fn reuse_evaluations(self) -> Self {
+        Self {
+            result_cache: Some(reuse::ResultCache::new(self.specification)),
+            ..self
         }
     }
 

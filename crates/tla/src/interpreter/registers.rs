@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
+use rand::prelude::*;
+
 use super::evaluator::Environment;
 use super::expressions::evaluate;
 use crate::{Diagnostic, Expr, Result, Value};
@@ -11,10 +13,9 @@ use crate::{Diagnostic, Expr, Result, Value};
 pub struct Registers {
     values: BTreeMap<Value, Value>,
     start_time: Instant,
-    /// The calls of `TLCGet`, and of `TLCSet`.
-    pub access_counts: [u64; 2],
     /// The definitions whose conjuncts are being solved. At a solution, it has passed through all of them.
     pub entered_actions: Vec<crate::DefinitionId>,
+    pub random: StdRng,
     pub is_exit_requested: bool,
     pub distinct_count: usize,
     pub generated_count: usize,
@@ -22,12 +23,12 @@ pub struct Registers {
     pub level_count: usize,
 }
 
-impl Default for Registers {
-    fn default() -> Self {
+impl Registers {
+    pub fn new(random_seed: i64) -> Self {
         Self {
+            random: StdRng::seed_from_u64(random_seed as u64),
             values: BTreeMap::new(),
             start_time: Instant::now(),
-            access_counts: [0; 2],
             entered_actions: Vec::new(),
             is_exit_requested: false,
             distinct_count: 0,
@@ -36,9 +37,7 @@ impl Default for Registers {
             level_count: 0,
         }
     }
-}
 
-impl Registers {
     fn list_statistics(&self) -> [(&str, Value); 5] {
         let statistics = [
             ("distinct", self.distinct_count),
@@ -67,8 +66,8 @@ pub fn read_register(
     let key = evaluate(key, environment)?;
     let symbols = &environment.evaluator.specification.symbols;
     let create_key = |name: &str| Value::String(symbols.get_symbol(name));
-    let mut registers = environment.evaluator.interpreter.lock_registers();
-    registers.access_counts[0] += 1;
+    let registers = environment.evaluator.interpreter.lock_registers();
+    environment.evaluator.record_register_access(false);
     let statistics = (registers.list_statistics()).map(|(name, it)| (create_key(name), it));
     let statistic = statistics.iter().find(|it| it.0 == key).map(|it| &it.1);
     match statistic.or(registers.values.get(&key)).cloned() {
@@ -86,7 +85,7 @@ pub fn read_register(
 pub fn write_register(key: &Expr, value: &Expr, environment: Environment) -> Result<Value> {
     let (key, value) = (evaluate(key, environment)?, evaluate(value, environment)?);
     let mut registers = environment.evaluator.interpreter.lock_registers();
-    registers.access_counts[1] += 1;
+    environment.evaluator.record_register_access(true);
     match &key {
         Value::String(name) if name.as_str() == "exit" => {
             registers.is_exit_requested |= value.expect_bool()?

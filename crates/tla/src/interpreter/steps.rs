@@ -179,9 +179,13 @@ pub fn describe_argument(argument: &Expr, environment: Environment) -> Value {
     let is_operator = matches!(argument.kind, ExprKind::Lambda(..));
     let is_large_set = is_symbolic(argument, environment, &mut 0)
         && estimate_size(argument, environment).is_ok_and(|size| size > MAX_LABEL_SET_SIZE);
+    let count_effects = || environment.evaluator.effect_count.get();
+    let effect_count = count_effects();
+    // The action evaluates the argument again, and may then draw another value.
     let value = (!is_operator && !is_large_set)
         .then(|| evaluate(argument, environment).ok())
-        .flatten();
+        .flatten()
+        .filter(|_| !specification.has_registers || count_effects() == effect_count);
     value.unwrap_or_else(|| {
         Value::String(
             specification

@@ -176,6 +176,9 @@ pub fn apply_builtin(
         (Len | Concat | Append | Head | Tail | SubSeq, _) => {
             apply_sequence_operator(builtin, operands)?
         }
+        (HashText, [Value::String(text)]) => {
+            Value::Int(crc32fast::hash(text.as_str().as_bytes()) as i32)
+        }
         (Negate, [operand]) => apply_integer_operator(Subtract, 0, operand.expect_int()?)?,
         (_, [left, right]) => {
             apply_integer_operator(builtin, left.expect_int()?, right.expect_int()?)?

@@ -131,6 +131,7 @@ impl<'a> Scope<'a> {
                     Cardinality,
                     Permutations,
                     ToString,
+                    HashText,
                     SetToSeq,
                     Unsupported,
                 ],

@@ -180,9 +180,11 @@ impl Drop for BackgroundWalks {
     }
 }
 
-/// A walk reaches a state at another `TLCGet("level")` than the search does.
+/// A walk reaches a state at another `TLCGet("level")` than the search does, and one in the graph of the views is no behaviour.
 fn can_take_walks(job: &Job) -> bool {
-    job.settings.witness.is_none() && !job.model.get_source().has_level_variable()
+    job.settings.witness.is_none()
+        && !job.spec.adjustments.needs_view_graph
+        && !job.model.get_source().has_level_variable()
 }
 
 /// Whether the model identifies states by a symmetry or a view, which the user may have declared wrongly.

@@ -57,6 +57,9 @@ On a quiet machine, eight runs of 4 threads at a time, one run for each row unle
 **The buffer gains far less than the 12% that I expected**, perhaps 4%: the sort now has 4.0 rows a state instead of 2.7. It halves the system time, and the outbox in 100 MiB took 47 CPU seconds instead of 49. The last two rows
 are not in the code. They take the margin that keeps small limits from running out of memory.
 
+These runs used a build whose shares could be varied. The code is nearest to the row of 52 s, which is 65% of the rate in memory. It was not timed again after the buffers were sorted before the merges, and after
+[the dictionaries were bounded](../bugs/engine/dictionaries-grow-within-piece.md). The page cache was not limited. By a trace, the merges read 12.8 bytes a state of closed levels, and 4.7 of deltas.
+
 Neon in 256 MiB took 258 s against 93 in memory. Twice the share for caches gave 241 s, three times the window for [origin order](origin-order.md) 245 s, and both 231 s. Three times the share ran out of memory. None is in the code. To reach
 the target, the evaluator needs caches that its threads share, or that it evicts in parts.
 

@@ -90,7 +90,8 @@ Together that gave 17 s and 72 bytes in a development build; I did not measure t
 
 ## Threads and memory of a large check
 
-These changes followed the [results](#results) below. They were measured together.
+These changes followed the [results](#results) below. With all but the fourth, one run each on 4 threads of a quiet machine, the outbox with 4.0e7 states took 15.1 s against 5.6 s for safety, and the batched
+outbox 13.2 s against 5.2 s. Those ratios of 2.7 and 2.5 still miss the target. The run with 1.34e9 states, for which the first three are meant, was not repeated.
 
 - Loading set 12 bytes a state aside for edges, so the packed states of a large graph went to disk although most checks need only the table. It now sets the table aside, and moves packed states to disk when the table or the edges need their memory.
 - Each block that was loaded under pressure locked all 64 shards to discard their visited sets, and was written under one lock. Each unpacking took a context from one list. Now the sets are discarded once, at the start, and each thread has a file and a context.

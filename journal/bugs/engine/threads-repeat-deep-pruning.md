@@ -14,4 +14,4 @@ Afterwards it adopts their facts. Facts are a function of the state, so waiting 
 | Wait for all earlier tasks once a subgraph is large | It would serialize a wide graph with components of a few hundred states, of which a batch opens 128 |
 | **Wait after growth, and only for deeper levels** | Chosen |
 
-`many_threads_repeat_little_work_on_a_deep_graph` counts the expansions of 16 threads on two members.
+`many_threads_repeat_little_work_on_a_deep_graph` counts the expansions of 16 threads on two members. The run of 280 s was not repeated on 32 cores, so the abandoned pass is inferred from the code.

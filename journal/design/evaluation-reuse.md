@@ -44,3 +44,4 @@ Of 200 specifications, 157 skip a binding, 160 reuse a quantifier and 130 a call
 On the whole log, TLC takes 5,192 s (one run), and this search 185 s on one thread, with the same 5,140 generated and 4,998 distinct states. That is 28 times as fast.
 On 900 lines and two cores of a loaded machine, alternately, TLC took 30.9, 41.1 and 40.4 s, and this search 9.9, 9.1 and 13.7 s with 17, 16 and 24 s of processor time. So threads gain 1.7 times there, and the ratio is only 2.9 to 4.5.
 With another term in line 4,801, the log is rejected after 249 s of processor time; TLC was not run on that one. More than two threads were not measured.
+With another term in line 855 of the whole log, TLC rejects it in 137 s and this search in 16 s, on two cores and with equal counts (one run each).

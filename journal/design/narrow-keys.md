@@ -42,6 +42,8 @@ A first version reused the generators of bags and channels with a breadth-first 
 
 Reading the code found one more fault before any test did. If a bag had no flags, its size could not be a tag, and the row that showed this left its reads out of the mask by which successors skip a conjunct.
 
+One fault [passed all of these](../bugs/tla/skipped-size-of-escaped-remainder.md), and a public specification showed it.
+
 ## Gains
 
 Processor seconds of the expansions and the invariants alone, in a small driver with a plain hash table. The builds ran at once on one core of a loaded machine, once each, and had equal checksums.

@@ -22,6 +22,8 @@ pub enum PlantedFault {
     UnwatchedSize,
     /// The size of a set omits its first flags.
     UncountedFlags,
+    /// The same, if it has changed only the local code of the remainder.
+    UnwatchedExtension,
     /// A size that is summed from the flags counts each key once.
     UnweightedFlags,
     /// A branch that ends early leaves the items of its constructors on the stack.

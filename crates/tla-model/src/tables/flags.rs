@@ -2,9 +2,10 @@
 
 use fleetcheck_flat::run_vectorized;
 
-use super::reads::{Read, find_row_word};
+use super::reads::{Read, ReadTracer, find_row_word};
 use super::{RowBatch, TableContext};
-use crate::layout::{BAG_SCALAR_COUNT, ShapeKind, get_keys};
+use crate::layout::{BAG_SCALAR_COUNT, Comparability, ShapeKind, get_keys};
+use crate::memo::trace_bag;
 use crate::planted::PlantedFault;
 use crate::value::Value;
 
@@ -29,6 +30,8 @@ pub struct FlagReader {
     pub flag_count: usize,
     /// Those of the rare counts, if it is a bag, and of the remainder. They are 0 if those are empty.
     pub scalar_bits: [Read; BAG_SCALAR_COUNT],
+    /// All bits of a row that the size depends on. Two escaped remainders differ only in their extensions.
+    reads: Vec<Read>,
 }
 
 impl FlagReader {
@@ -73,7 +76,15 @@ impl FlagReader {
                 slot.bits.get_mask(),
             );
         }
+        let mut reads = Vec::new();
+        let comparability = &mut Comparability::default();
+        let tracer = &mut ReadTracer::new(context.layout, comparability, &mut reads);
+        trace_bag(shape, &context.runner.evaluator.reader.inputs, tracer);
+        if PlantedFault::UnwatchedExtension.is_planted() {
+            reads.pop();
+        }
         Some(Self {
+            reads,
             shape,
             is_weighted,
             words,
@@ -87,13 +98,12 @@ impl FlagReader {
     }
 
     pub fn count_bytes(&self) -> usize {
-        size_of_val(&self.words[..])
+        size_of_val(&self.words[..]) + size_of_val(&self.reads[..])
     }
 
     /// Whether the size depends on a bit of `mask`.
     pub fn intersects_mask(&self, mask: &[u64]) -> bool {
-        let flags = self.words.iter().map(|it| (it.word, it.mask));
-        (flags.chain(self.scalar_bits)).any(|(word, bits)| mask[word] & bits != 0)
+        (self.reads.iter()).any(|&(word, bits)| mask[word] & bits != 0)
             && !PlantedFault::UnwatchedSize.is_planted()
     }
 

@@ -193,3 +193,48 @@ fn planted_faults_in_narrow_keys_are_caught() {
     });
     assert_eq!(Vec::from_iter(missed_faults), []);
 }
+
+/// Counts the states of a search whose last levels add only elements without a flag, until a bound on the size ends it.
+fn count_bounded_states() -> usize {
+    let module = r"---- MODULE Random ----
+EXTENDS Integers, FiniteSets
+VARIABLES clock, set
+Init == clock = 0 /\ set = {}
+Next == \/ clock < 6 /\ clock' = clock + 1 /\ \E element \in 1..12 : set' = {element}
+        \/ clock = 6 /\ clock' = clock /\ \E element \in 20..25 : set' = set \cup {element}
+Bound == Cardinality(set) <= 3
+====";
+    let specification = load_specification(module, "INIT Init NEXT Next CONSTRAINT Bound");
+    let options = LoweringOptions {
+        max_depth: Some(6),
+        skips_overflow_search: true,
+        ..LoweringOptions::default()
+    };
+    let lowered = lower_specification(&specification, &options, &|_| Instance::default());
+    let model = lowered.unwrap().get_model();
+    let mut level = vec![0; model.get_description().word_count];
+    model.run_start_state(0, &mut level, &mut []);
+    let (word_count, mut known) = (
+        level.len(),
+        std::collections::HashSet::from([level.clone()]),
+    );
+    let (mut expander, mut expansion) = (model.create_expander(), Expansion::default());
+    while !level.is_empty() {
+        for batch in std::mem::take(&mut level).chunks(8 * word_count) {
+            expander.expand_states(batch, None, &mut expansion, &mut []);
+            let successors = expansion.get_successors().chunks(word_count);
+            level.extend(successors.filter(|it| known.insert(it.to_vec())).flatten());
+        }
+    }
+    known.len()
+}
+
+#[test]
+fn a_bound_on_a_size_excludes_a_successor_that_changes_only_an_escaped_remainder() {
+    let expected_count = 1 + 5 * 12 + 12 * (1 + 6 + 15);
+    assert_eq!(count_bounded_states(), expected_count);
+    PLANTED_FAULT.set(Some(PlantedFault::UnwatchedExtension));
+    let faulty_count = count_bounded_states();
+    PLANTED_FAULT.set(None);
+    assert!(faulty_count > expected_count, "{faulty_count}");
+}

@@ -123,3 +123,16 @@ The stall was seen once, on the specification of [value trees](value-trees.md). 
 
 Sifting with static weights from 0.3 to 4 on four threads, and choosing by the measured step, gave steps within 1.4 times of each other, so it was not kept. Orders remain the larger source of spread: that specification of 1.7e11 orbits
 had found between 4e6 and 3e10 of them after 40 to 45 s, and one of 1.1e12 states took 15 to over 45 s.
+
+Release builds on one thread of a shared machine, four runs at a time, in seconds. They compare 8e92d67a with 16826647, which also has other changes. Runs end at 25 s.
+
+| Case | Before | After |
+|---|---|---|
+| `Notebook_large`, ten runs each, alternately | 8.0 to over 25, median 13.3 | 7.5 to 15.2, median 10.9 |
+| The same after an edit, four runs | 2.9, 4.0, 4.3, 12.0 | 3.6, 4.1, 4.2, 5.5 |
+| `Notebook_symmetry` | 14.3, 15.6, 24.8, over 25 | 17.8, 20.2, 20.9, over 25 |
+| `Wave_huge` with a `SYMMETRY` | 9.0, 10.8, 13.5, 15.7 | 7.9, 9.3, 9.9, 13.8 |
+| `Batch_large`, eight runs each, alternately | 9.6 to over 25, median 14.1 | 11.2 to over 25, median 18.0 |
+| `Notebook_liveness_large` | 7.9, 8.2, 9.1, 12.5 | 9.3, 10.6, 10.6, 14.2 |
+
+The last two may have become slower. Their ranges overlap, and the cause was not sought. The specification of 1.7e11 orbits was verified in 26 s on four threads, in one run.

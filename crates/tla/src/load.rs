@@ -445,7 +445,7 @@ fn fill_specification(
     check_levels(specification)?;
     check_translations(specification);
     check_field_names(specification);
-    expand_infinite_members(specification);
+    expand_infinite_members(specification, stop);
     decide_bag_tests(specification, stop);
     draw_constants(specification, &formulas, &inputs.environment, stop)?;
     mark_kept_variables(specification);

@@ -161,7 +161,14 @@ impl Specification {
         ];
         let roots = behavior.chain(named.into_iter().flatten().map(|it| &it.formula));
         let has_effect = self.create_effect_test();
-        let node = self.find_used_node(roots.chain(&self.view), &has_effect);
+        let (roots, ids) = (
+            roots.chain(&self.view),
+            self.find_builtin_definitions("TLCGet"),
+        );
+        // A count that only a message shows is not worth a sequential search.
+        let is_no_count = |node: &Expr| has_effect(node) && get_key(node, &ids).is_none();
+        let node = (self.find_used_node(roots.clone(), &has_effect))
+            .or_else(|| self.find_reachable_node(roots, is_no_count, true));
         node.map(|it| it.span).or_else(|| {
             let bound = (!self.postconditions.is_empty())
                 .then(|| self.bind_counts(SearchCounts::default()))?;

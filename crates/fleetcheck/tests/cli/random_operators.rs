@@ -112,3 +112,51 @@ fn a_sample_has_its_size_and_an_impossible_one_is_an_error() {
         assert_contains(&(output.stdout + &output.stderr), expected_text);
     }
 }
+
+/// Returns the exit code for a queue whose steps empty it and have `condition`.
+fn check_condition(condition: &str) -> i32 {
+    let module = format!(
+        r"EXTENDS Integers, Sequences, TLC
+VARIABLE queue
+Init == queue = <<1, 2>>
+Next == queue' = (IF queue = <<>> THEN queue ELSE Tail(queue)) /\ {condition}"
+    );
+    let sandbox = create_sandbox(&module, "INIT Init NEXT Next");
+    let output = sandbox.create_command("check Main.tla").output().unwrap();
+    output.status.code().unwrap()
+}
+
+#[test]
+fn a_register_or_a_random_operator_in_a_message_is_evaluated() {
+    for (message, expected_exit_code) in [
+        ("TLCGet(7)", 1),
+        ("TLCSet(1, Head(queue))", 1),
+        ("RandomElement({1, 2}) + Head(queue)", 1),
+        ("TLCSet(1, RandomElement(1..1000))", 3),
+        (r#"TLCGet("distinct")"#, 0),
+    ] {
+        let exit_code = check_condition(&format!("PrintT({message})"));
+        assert_eq!(exit_code, expected_exit_code, "{message}");
+    }
+}
+
+#[test]
+fn an_infinite_member_hides_no_error_of_another() {
+    let check_member = |member| {
+        check_condition(&format!(
+            r"(\E type \in {{Nat, {member}}} : 0 \in type) = TRUE"
+        ))
+    };
+    assert_eq!(check_member("1..2"), 0);
+    assert_ne!(check_member(r"1..(1 \div 0)"), 0);
+    assert_ne!(check_member(r"Seq(1..(1 \div 0))"), 0);
+}
+
+#[test]
+#[should_panic(expected = "left: 0")]
+fn known_issue_a_missing_key_in_an_enumerated_initial_predicate_is_a_doubt() {
+    let module = r#"VARIABLE x
+Init == x = [[a |-> 1] EXCEPT !["b"] = 2] /\ ENABLED (x' = 1)
+Next == UNCHANGED x"#;
+    create_sandbox(module, "INIT Init NEXT Next").run_command("check Main.tla", 3);
+}

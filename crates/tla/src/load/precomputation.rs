@@ -30,7 +30,7 @@ pub fn find_random_call<'a>(
     formulas: &'a Formulas,
 ) -> Option<&'a Expr> {
     let roots = list_roots(specification, formulas);
-    specification.find_used_node(roots, specification.create_random_test())
+    specification.find_reachable_node(roots, specification.create_random_test(), true)
 }
 
 /// Adds the doubt about a random operator, and gives each random constant one value, as TLC does.

@@ -22,6 +22,11 @@ const URGENT_EXCESS: f64 = 1.0;
 const URGENT_DEFICIT: f64 = 0.7;
 /// A round of moves delays the members by about this long.
 const MOVE_NANOS: f64 = 1e8;
+/// Among more members than this, one nearly always seems overloaded by chance. See `journal/design/fleet-throughput.md`.
+const MAX_UNTHROTTLED_MEMBER_COUNT: u64 = 16;
+/// So the next plan waits until the threads have worked this long for each entry that the last one moves.
+/// Copying and loading an entry takes about a thirtieth of that.
+const PAUSE_NANOS_PER_MOVED_ENTRY: f64 = 1e5;
 /// After a move, ranking a level again takes this share of its time.
 const RANKING_SHARE: f64 = 0.1;
 /// Until a member has measured it, it needs this long to insert an entry of a cold shard into its visited set.
@@ -49,6 +54,8 @@ pub struct MovePlanner {
     speeds: Vec<f64>,
     /// The time that an even load would have saved since it last was even.
     lost_nanos: f64,
+    /// The time of the pieces that must pass before the next plan.
+    pause_nanos: f64,
     /// Whether a target of moves lacks most of its share.
     has_idle_target: bool,
 }
@@ -61,6 +68,19 @@ impl MovePlanner {
 
     pub fn has_idle_target(&self) -> bool {
         self.has_idle_target
+    }
+
+    /// Records a plan that moves `entries_per_thread`, counted over the threads of all members.
+    fn pause_plans(&mut self, entries_per_thread: f64, member_count: u64) {
+        if member_count > MAX_UNTHROTTLED_MEMBER_COUNT {
+            self.pause_nanos += PAUSE_NANOS_PER_MOVED_ENTRY * entries_per_thread;
+        }
+    }
+
+    /// Records a piece, and returns whether plans are still paused.
+    fn advance_pause(&mut self, piece_nanos: f64) -> bool {
+        self.pause_nanos = (self.pause_nanos - piece_nanos).max(0.0);
+        self.pause_nanos > 0.0
     }
 }
 
@@ -280,6 +300,7 @@ impl Search {
             true => excess * (1.0 - self.balancer.costs.estimate_stealing_gain()).min(1.0),
             false => excess,
         };
+        let is_paused = self.move_planner.advance_pause(piece_nanos);
         let lost_nanos = &mut self.move_planner.lost_nanos;
         *lost_nanos =
             (*lost_nanos + (lost_share.min(1.0) - TOLERATED_EXCESS) * piece_nanos).max(0.0);
@@ -292,9 +313,10 @@ impl Search {
         let warming_nanos =
             nanos_per_entry * entry_count as f64 / thread_counts.iter().sum::<f64>();
         let is_plan_due = tuning.ignore_speeds
-            || excess > URGENT_EXCESS
-            || deficit > URGENT_DEFICIT
-            || *lost_nanos > MOVE_NANOS + excess * warming_nanos;
+            || !is_paused
+                && (excess > URGENT_EXCESS
+                    || deficit > URGENT_DEFICIT
+                    || *lost_nanos > MOVE_NANOS + excess * warming_nanos);
         let is_due = is_plan_due || !self.moves.is_empty();
         let is_nearly_finished =
             !is_memory_scarce && estimate_growth(&self.ledger) < MIN_GROWTH_FOR_MOVES;
@@ -311,12 +333,23 @@ impl Search {
         order.sort_by_key(|&shard| !shards[shard].is_warming);
         let mut targets = select_targets(self, &loads, &order);
         // New targets would follow the noise of each piece, and the moves would never end.
-        targets.retain(|&shard, _| is_plan_due || self.moves.get_target(shard as usize).is_some());
+        targets.retain(|&shard, target| {
+            let previous = self.moves.get_target(shard as usize);
+            is_plan_due || previous.is_some_and(|it| !is_paused || it == *target)
+        });
         // The shards of the slowest member may be too large to move.
         let (next_excess, _) = loads.apply_moves(self, &targets).measure_imbalance();
         if excess - next_excess < TOLERATED_EXCESS / 2.0 && deficit < TOLERATED_DEFICIT {
             targets.clear();
         }
+        let moved_count: u64 = (targets.iter())
+            .filter(|&(&shard, &target)| self.moves.get_target(shard as usize) != Some(target))
+            .map(|(&shard, _)| shards[shard as usize].entry_count)
+            .sum();
+        self.move_planner.pause_plans(
+            moved_count as f64 / thread_counts.iter().sum::<f64>(),
+            self.balancer.used_count,
+        );
         ready_shards
             .retain(|&shard| targets.get(&shard).copied() == self.moves.get_target(shard as usize));
         self.moves.set_targets(targets);
@@ -406,6 +439,18 @@ mod tests {
         };
         assert_eq!(estimate_speed(200_000), 1.0);
         assert!(estimate_speed(600_000) < 0.1);
+    }
+
+    #[test]
+    fn only_many_members_pause_their_plans_and_in_proportion_to_the_moved_entries() {
+        let count_paused_pieces = |entries_per_thread, member_count| {
+            let mut planner = MovePlanner::default();
+            planner.pause_plans(entries_per_thread, member_count);
+            (0..).take_while(|_| planner.advance_pause(1e9)).count()
+        };
+        assert_eq!(count_paused_pieces(1e6, 8), 0);
+        assert_eq!(count_paused_pieces(1e5, 128), 9);
+        assert_eq!(count_paused_pieces(1e6, 128), 99);
     }
 
     #[test]

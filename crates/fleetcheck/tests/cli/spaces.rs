@@ -280,12 +280,17 @@ fn a_count_overflow_waits_for_no_missing_worker() {
 
 /// The decision tree of `Inv` has a leaf for each of the 8^12 states.
 fn create_large_tree_sandbox() -> Sandbox {
+    let digits = Vec::from_iter((1..=12).map(|index| format!("digits[{index}]")));
+    create_digits_sandbox(&format!("{} # 100", digits.join(" + ")))
+}
+
+fn create_digits_sandbox(invariant: &str) -> Sandbox {
     let sandbox = Sandbox::new("");
     let body = r"VARIABLE digits
 Init == digits = [index \in 1..12 |-> 0]
 Next == \E index \in 1..12 : digits' = [digits EXCEPT ![index] = (@ + 1) % 8]
-Inv == {digits[index] : index \in 1..12} # {8}";
-    sandbox.write_module("Digits", body);
+Inv == ";
+    sandbox.write_module("Digits", &format!("{body}{invariant}"));
     sandbox.write_file("Digits.cfg", "INIT Init NEXT Next INVARIANT Inv");
     sandbox
 }
@@ -297,6 +302,13 @@ fn large_decision_trees_are_not_reported_as_a_lack_of_memory() {
     assert!(!output.stderr.contains("To resume"), "{}", output.stderr);
     assert_contains(&output.stdout, "too many combinations of values");
     assert_contains(&output.stdout, "use --space auto");
+}
+
+#[test]
+#[should_panic(expected = "left: 3")]
+fn known_issue_a_comprehension_over_many_fields_is_checked_on_sets() {
+    let sandbox = create_digits_sandbox(r"{digits[index] : index \in 1..12} # {8}");
+    sandbox.run_command(&format!("check Digits.tla {SET_OPTIONS} --deadline 5s"), 0);
 }
 
 #[test]

@@ -51,11 +51,19 @@ One core ran two builds at once, each with 4 threads, to 15.6 million states. Ru
 These gained nothing, and were not kept: batches of 256 and 512 states instead of 128 (57.0 to 59.4 s, and 61.5 to 60.9), inner lookups of long keys without a branch, and prefetches of item lists.
 Buffers of 512 entries for each shard took 59.4 s against 61.5, for four times their memory.
 
-In three pairs each, the changes of the table took `t3_l3` on one thread from 60, 76 and 69 s to 57, 68 and 64, and the commit protocol to depth 21 on 4 threads from 48, 46 and 43 s to 44, 42 and 40. Neither was tuned to.
+In three pairs each, these changes took `t3_l3` on one thread from 60, 76 and 69 s to 57, 68 and 64, and the commit protocol to depth 21 on 4 threads from 48, 46 and 43 s to 44, 42 and 40. Only Neon had been profiled for them.
 Kafka 3.5, which has 2.4 million states, did not change.
 
 On 32 cores the first run with them was no faster: 1.32 billion states in 351 s. It also had narrower keys in the tables, and so far more inner groups, and each check of the caches visited all of those. That took 10% to 15% of the samples.
 The groups are now measured after work in proportion to their number, so their charged memory can lag by about two entries per group.
+
+## Result, and what remains
+
+One run of `t4_l4` on 32 cores in 64 GiB had 2,748,316,227 of about 2.76 billion states when its deadline of 790 s passed. That is 3.5 million a second, against a target of 5.8, and it peaked at 53 GiB. The host withheld 12% of the processor time.
+It had 905 million states after 246 s, and the first profile after 247 s, so no gain on 32 cores has been shown. 99% of its memory was in huge pages for four minutes, and about 80% later.
+
+Retained memory has a price: the process had 44 GiB after 180 s, against 26 in the first profile. Its first shard became cold at 434 million states instead of 725 million, but a build before the last two changes did so at 567 million, and
+the causes were not separated. A cold level takes 14 to 20 s besides its expansion, against 7 s for a warm one. One change of the ownership key, at 238 million states, takes 11 to 15 s.
 
 ## Soundness
 

@@ -160,27 +160,23 @@ impl Specification {
             &self.assumptions,
         ];
         let roots = behavior.chain(named.into_iter().flatten().map(|it| &it.formula));
-        let has_effect = self.create_effect_test();
-        let (roots, ids) = (
-            roots.chain(&self.view),
+        self.find_effect(roots.chain(&self.view)).or_else(|| {
+            let bound = (!self.postconditions.is_empty())
+                .then(|| self.bind_counts(SearchCounts::default()))?;
+            bound.find_effect(bound.postconditions.iter().map(|it| &it.formula))
+        })
+    }
+
+    fn find_effect<'a>(&'a self, roots: impl Iterator<Item = &'a Expr> + Clone) -> Option<Span> {
+        let (has_effect, ids) = (
+            self.create_effect_test(),
             self.find_builtin_definitions("TLCGet"),
         );
         // A count that only a message shows is not worth a sequential search.
         let is_no_count = |node: &Expr| has_effect(node) && get_key(node, &ids).is_none();
         let node = (self.find_used_node(roots.clone(), &has_effect))
             .or_else(|| self.find_reachable_node(roots, is_no_count, true));
-        node.map(|it| it.span).or_else(|| {
-            let bound = (!self.postconditions.is_empty())
-                .then(|| self.bind_counts(SearchCounts::default()))?;
-            Some(
-                bound
-                    .find_used_node(
-                        bound.postconditions.iter().map(|it| &it.formula),
-                        &has_effect,
-                    )?
-                    .span,
-            )
-        })
+        node.map(|it| it.span)
     }
 
     /// Returns a copy in which the register operators and the random ones use the registers of the interpreter.

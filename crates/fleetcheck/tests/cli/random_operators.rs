@@ -141,6 +141,17 @@ fn a_register_or_a_random_operator_in_a_message_is_evaluated() {
 }
 
 #[test]
+fn a_register_in_a_message_of_a_postcondition_is_evaluated() {
+    let module = r"EXTENDS TLC
+VARIABLE x
+Init == x = 0
+Next == UNCHANGED x
+Report == PrintT(TLCGet(7))";
+    let sandbox = create_sandbox(module, "INIT Init NEXT Next POSTCONDITION Report");
+    sandbox.run_command("check Main.tla", 1);
+}
+
+#[test]
 fn an_infinite_member_hides_no_error_of_another() {
     let check_member = |member| {
         check_condition(&format!(

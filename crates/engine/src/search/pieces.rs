@@ -17,6 +17,10 @@ use crate::{CountChecksum, Hook, Problem, Tuning};
 /// A piece on several members lasts this long, and at least this many barriers.
 const PIECE_MICROS: u64 = 1_000_000;
 const BARRIERS_PER_PIECE: u64 = 100;
+/// Each piece waits for its slowest member, so many members take longer ones, up to what a loss may repeat.
+/// See `journal/design/fleet-throughput.md`.
+const PREFERRED_BARRIERS_PER_PIECE: u64 = 400;
+const MAX_PREFERRED_PIECE_MICROS: u64 = 3_000_000;
 /// Entries differ in cost, so each thread needs many of them to finish with the others.
 const MIN_ENTRIES_PER_THREAD: u64 = 256;
 /// A search without other members loses progress only with its process.
@@ -110,9 +114,12 @@ impl PieceSchedule {
 }
 
 fn compute_piece_micros(member_count: usize) -> u64 {
+    let barrier_micros = estimate_barrier_micros(member_count as u64);
     match member_count {
         1 => LONE_PIECE_MICROS,
-        _ => PIECE_MICROS.max(BARRIERS_PER_PIECE * estimate_barrier_micros(member_count as u64)),
+        _ => (PREFERRED_BARRIERS_PER_PIECE * barrier_micros)
+            .clamp(PIECE_MICROS, MAX_PREFERRED_PIECE_MICROS)
+            .max(BARRIERS_PER_PIECE * barrier_micros),
     }
 }
 

@@ -106,6 +106,7 @@ The third fix to one mechanism starts with a review of its design note.
 |---|---|
 | [Exchange](design/exchange.md) | One message for each link and round, routed on a grid |
 | [Flat scale-out](design/flat-scale-out.md) | Ownership keys and agreed parts keep the traffic small |
+| [Throughput on a fleet](design/fleet-throughput.md) | Many members pause between plans of moves, and take longer pieces |
 | [Balancing](design/balancing.md) | Shards sized by speed, splits of hot shards, and a duplicate filter |
 | [Failure detection](design/failure-detection.md) | Any fault ends the epoch |
 | [Recovery](design/recovery.md) | Sender logs, with re-expansion as the fallback; replaced by the next |

@@ -178,6 +178,23 @@ fn known_issue_many_initial_states_fit_little_memory() {
     );
 }
 
+#[test]
+#[should_panic(expected = "out of memory")]
+fn known_issue_the_audit_of_a_deep_search_of_wide_states_fits_little_memory() {
+    let sandbox = Sandbox::new(
+        "var step: 0..4000; lane: 0..99; words: array [1..20] of 0..4611686018427387903;
+        procedure update_words(); begin for i: 1..20 do
+          words[i] := ((step * 100 + lane + i) * 48271 % 2147483647) * 2147483647
+        end end;
+        startstate step := 0; lane := 0; update_words() end;
+        ruleset offset: 0..1 do rule step < 4000 ==>
+          step := step + 1; lane := (lane * 2 + offset) % 100; update_words()
+        end end;
+        terminal step = 4000;",
+    );
+    sandbox.check_model("--space flat --threads 1 --memory-limit 64MiB", 0);
+}
+
 /// The confirmation holds the states, the schedule and the trace of all steps.
 #[test]
 #[should_panic(expected = "out of memory")]
